@@ -69,6 +69,7 @@ Of designs that have been replaced:
 - [The round of pages, on basins that it had not seen](pages-judged.md)
 - [Scouts, and what else made bad weather late](scouts.md)
 - [Two faults that only a burst shows](bursts.md)
+- [The weathers of 0.6.0, and why four were late](weathers-of-0-6-0.md)
 - [Sparing the trunk, and mending its cuts](sparing-the-trunk.md)
 - [The weathers beside 0.3.0](against-0-3-0.md)
 - [How many readings an hour the radio carries](capacity.md)

@@ -20,9 +20,11 @@ The price is that a leader who dies during a burst is replaced only when the nex
 **The cause.** A relay with two large children held seven batches, a shortened copy of one for each child, and the eighth as it arrived. That was 452 bytes too many, so it gave up the round, with 1,779 motes below it.
 It joined again at once, but had to send the page anew, and ran out of frames. Another relay did the same four seconds later.
 
-**The mend.** Such a relay first forgets which readings its children already have (`Branch.release_keys`), which frees about 1,500 bytes. The page then sealed.
+**The mend.** Such a relay first forgets which readings its children already have (`Branch.release_keys`), which frees about 1,500 bytes. The page then sealed. By itself, that took the same run from 99.17% in time to 100%, and the busiest 1% from 204 to 214 mJ an hour.
 
-**It applies only under a burst.** It should help wherever pages are full. But the long runs at a steady load were made without it, and it has not been measured there. In 2.5 hours of 1,000 motes at 3,700 readings an hour, no mote gave up a round for want of RAM.
+**It applies only under a burst.** It should help wherever pages are full. But the long runs at a steady load were made without it, and it has not been measured there. In 2.5 hours of 1,000 motes at 3,700 readings an hour, no mote gave up a round for want of RAM. It did not save [four full pages that failed in calm weather](weathers-of-0-6-0.md#full-pages-fail-s80) either.
+
+With both mends, `benchmarks.digests` and three calm hours of 300 motes at 3,000 readings an hour gave the same bytes as 3d242448.
 
 ## What is left
 A later page of the same burst failed because a relay next to the leader really had no frames left. When a burst's first page fails, its readings still go after all newer ones.

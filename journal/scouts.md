@@ -58,6 +58,6 @@ What it bought was that the other steps could be bold, since messages were no lo
   Those relays are forks, and in flicker they can seldom share a train.
 - **In a harsh fog 3,000 motes sealed next to nothing for two hours, and then about 200 readings an hour of 800.** So the aim of 99% within 90 minutes is far off. By arithmetic a relay that is no fork would need 1,200 frames for a full page, and a fork 1,600.
 - **Two heirs can take turns at starting early.** In a small harsh `burst` (seed 1301, commit cfbff8a5), two motes began eleven turns three minutes apart, spent the relays' frames, and left 3.7% of the readings late.
-  By the code, `Timetable._watch` allows a turn its time by the usual period, and not by the shorter one that a heavy load has set. That has been neither tested nor mended, and it is not known whether earlier commits were late on that seed.
-- **Seasons of days,** with one-way links and storm after storm, and partitions that flap or leak, were not played.
+  That has [since been mended](bursts.md).
+- **Seasons of days,** with one-way links and storm after storm, and partitions that flap or leak, were [played later](weathers-of-0-6-0.md#seasons).
 - S1, S5, S25 and S29 are still open. In S25 the hub's frames go to each child's answers, and in S29 the source needs nearly its whole budget for its own readings.

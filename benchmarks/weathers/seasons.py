@@ -109,7 +109,7 @@ def _later(faults: list[Table], hours: int) -> list[Table]:
 
 
 def _storms() -> list[Table]:
-    """One storm after another, each as in its own weather. The last nine hours are fair."""
+    """One storm after another, each as in its own weather. The last six hours are fair."""
     storms = zip(range(0, _STORMY_HOURS - 2 * _STORM_EVERY_HOURS + 1, _STORM_EVERY_HOURS), cycle(_STORMS))
     return [fault for hours, name in storms for fault in _later(WEATHERS[name].faults, hours)]
 

@@ -84,7 +84,7 @@ def test_a_sender_waits_for_a_receiver_whose_ram_is_full(tmp_path, is_fading, fr
     sender._mote.timers.after(0, lambda: Transfer(sender._courier, 1, Offer, message).note_waiting(500))
     before = budget.spent()
     run.run_until(0.3)
-    assert message not in arrived and 32 < budget.spent() - before
+    assert message not in arrived and budget.spent() - before > 32
     with promised():
         assert budget.spent() - before < 450
     filler[0] = 0
