@@ -59,4 +59,4 @@ Mote 24's flash failed every read from hour 6 to hour 12.2, so the mote wrote no
 A reading of hour 13.38 was therefore stamped 12.43, with no mark. After the next visit the archive has it as in doubt, between hours 9.80 and 14.05, which is true.
 
 The checker allows for a setting that is lost in this way if the fault is `unwritable`, but not if it is `unreadable`. The promise names only wipes and rollbacks. Both are unchanged, so **this seed still fails.**
-It is the open bug M62, and that seed is its test. The mote cannot get the setting back, but it could mark its readings, since it knows that it booted on a flash which it could not read.
+It is the open bug M62, and that seed is its test. Once the flash can be read again, it looks just like one that was never set. So a mend would need the host to remember that it had failed. None was tried.
