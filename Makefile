@@ -5,7 +5,7 @@ PYTEST := $(BIN)/pytest --quiet --dist worksteal --numprocesses $$(nproc)
 # The pages of the site, and the other files that they link to.
 PAGES := *.md benchmarks/*.md checks/*.md model/README.md rivals/README.md docs journal examples LICENSE
 
-.PHONY: install setup compiled micropython demo lint quick test test-long docs blackbox history history-landslides upgrade upgrade-fixtures devices torture torture-aimed weathers model watch-check fuzz peers ns3 scale clean
+.PHONY: install setup compiled micropython demo lint quick test test-long docs blackbox history history-landslides history-rounds upgrade upgrade-fixtures devices torture torture-aimed weathers model watch-check fuzz peers ns3 scale clean
 
 # All that a survey team uses, without the developers' tools, and without the minutes of compiling.
 install: .venv/program
@@ -141,6 +141,17 @@ history-landslides: .venv/program
 		--gateways 2 --spared 4 --outage-every 3 --urgent 0.002 $(WITH)
 	OPENBLAS_NUM_THREADS=1 $(BIN)/python -m checks.history --coprocessor --k 60 --window 8 --skew 1.5 --speed 300 --hours 12 \
 		--all-urgent 1 --faults kill,pause,kill_owner --longest 0.5 --flights plain $(WITH)
+
+TOP := --witness --motes 30 --quorum 20 --holders 8 --window 6 --speed 120 --at-once 2
+history-rounds: .venv/program
+	OPENBLAS_NUM_THREADS=1 $(BIN)/python -m checks.history --witness --seed 12 --motes 17 --quorum 5 --holders 4 --k 40 --window 30 \
+		--sources 2 --shifts 6 --hours 24 --speed 400 --faults "" --flights plain --fly-every 99 --probe-every 0 $(WITH)
+	OPENBLAS_NUM_THREADS=1 $(BIN)/python -m checks.history $(TOP) --seed 14 --k 900 --later-k 1500 --later-window 10 --record-bytes 28 \
+		--long 0 --skew 0.4 --columns 6 --hours 12 --faults kill,pause,wipe,rollback,kill_owner,kill_relay,flicker,flicker \
+		--fault-every 1.2 --longest 1 --probe-every 3 --flights plain,part,sorties --gateways 2 --outage-every 3 $(WITH)
+	OPENBLAS_NUM_THREADS=1 $(BIN)/python -m checks.history $(TOP) --seed 15 --coprocessor --k 1000 --long 1 --hours 6 \
+		--faults kill,pause,wipe,kill_owner,kill_relay,rollback --fault-every 0.7 --longest 0.7 --probe-every 2.5 \
+		--flights plain,aimed --urgent 0.001 $(WITH)
 
 # The earlier releases, which are taken from the history.
 COMMIT_0.2.0 := 8ac6b16
