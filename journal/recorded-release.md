@@ -24,7 +24,7 @@ None of that shows from outside. So `--witness` starts each daemon through `chec
 | readings go again for a gateway | 287 | 5, 7 |
 
 ## The aimed histories
-The machine had 32 cores and a load of 25 to 100. Each history was played once, but for the replay of a mend. `make history-rounds` plays 3, 5 and 6.
+The machine had 32 cores and a load of 25 to 100, which for some minutes was far higher. Each history was played once, but for the replay of a mend. `make history-rounds` plays 3, 5 and 6.
 
 | | commit | motes, quorum, k | radio | what happened | readings | faults | breaches |
 | --: | --- | --- | --- | --- | --: | --: | --- |
@@ -47,10 +47,33 @@ The machine had 32 cores and a load of 25 to 100. Each history was played once, 
 
 **A wrong guess.** The last check took the third finding for a rest of [an earlier fault](bugs/late-record-of-a-visit.md), and suspected the longer window. That window only kept the old boot in view.
 
-FINAL
+## On the last change of the mote, the daemon and the drone
+These ran on 7d72cde1. Most ran beside the whole test suite, at a load of 35 to 80. **`make history` passed, and `make history-landslides` did not.**
+
+| | target | motes, quorum, k | radio | readings | faults | breaches |
+| --: | --- | --- | --- | --: | --: | --- |
+| 8 | `history` | 8, 4, 24 | UDP | 964 | 14 | |
+| 9 | `history` | 6, 3, 24 | co-processors | 945 | 12 | |
+| 10 | `history` | 15, 10, 30 | UDP | 1,112 | 9 | |
+| 11 | `history` | 8, 4, 16 → 26 | UDP | 1,222 | 21 | |
+| 12 | `history-landslides` | 24, 10, 300 | UDP | 8,699 | 15 | S27 once, C16 once |
+| 13 | `history-landslides` | 24, 10, 200 | UDP | 9,105 | 24 | C13, C14, H5 and G5 for over 1,000 readings each, G8 five times, S27 twice |
+| 14 | `history-landslides` | 8, 4, 60 | co-processors | 1,164 | 7 | |
+| 15 | 13 again, as a diagnosis | 24, 10, 200 | UDP | 7,496 | 22 | G8 once, S27 four times |
+
+- **Late seals in history 13.** From hour 31 on its daemons were starved: they stalled about 200 times an hour, and one flight took five survey hours. The same offers and faults, played in the simulator, kept every promise, with all seals in time. History 15 had no late seal either. So this looks like [S11](../docs/known-issues.md#seals-are-late), but history 13 stands as failed.
+  Some of its held readings that were erased may also be cases of S30. They were not told apart.
+- **`nothing seals` was not said** just after a rollback (12) or an outage of nine hours (15). That is the open bug M60. In history 13 two motes said `the mesh cannot keep up` in its place.
+- **False alarms (G8).** Three came while the daemons of history 13 were starved. One `cut_off` came as the office woke from a pause of three hours. In history 15 one came while a gateway was cut off, and named motes that the other gateway should have reached. Those two are among [the suspects](../checks/suspects.md).
+- **A mote turned from `current` to `behind` (C16)** in history 12. It had been killed in mid-round during the landslide, and the pages of that time sealed late between the two flights. It probably lacked one of them, next to its boot. That was not shown, and is among the suspects.
+
+## The black-box suite
+SEASONS
+
+Most of a large season's time went into the search for blind sets, since thin shares have some 200 coefficients. It now compares eight columns before it compares whole rows, which is 3.5 times as fast and finds the same sets.
 
 ## Not tried
-- More than 30 daemons in a history, so no round began before the last had ended, and no batch had the 27 slices of 3,000 motes.
+- More than 30 daemons in a history, so neither the code for rounds that overlap nor the 27 slices of 3,000 motes were reached.
 - Faults of gateways at over 1,200 readings an hour. Histories 5 and 7 were offered 1,425 an hour only for their last eight hours, which were mostly calm.
 - Channels whose gains change, and a gateway on co-processors.
 - All that [the last check](recorded-changes.md#not-tried) did not try, but for the busy survey.

@@ -74,11 +74,6 @@ class Lengthening:
     window: float
     lapsed_h: float = inf
 
-    @property
-    def take_off_h(self):
-        """A flight of sorties has the time of its first (D16)."""
-        return min(self.flight.h0, self.flight.facts["at"])
-
 
 class History:
     def __init__(self, record):
@@ -155,7 +150,7 @@ class History:
 
     def window_after(self, hour):
         """For how long the motes may have promised to keep what sealed at that hour."""
-        longer = (one.window for one in self._lengthenings if one.take_off_h - one.before <= hour)
+        longer = (one.window for one in self._lengthenings if one.flight.take_off_h - one.before <= hour)
         return max([self.survey.window, *longer])
 
     def window_told_by(self, flight):
@@ -228,6 +223,7 @@ class History:
     def _follow_the_archive(self):
         before, first_sortie, take_offs = None, None, {}
         for flight in self.launched:
+            flight.take_off_h = flight.h0
             flight.export = next((event for event in self.of["export"] if event["t0"] >= flight.t1), None)
             if not flight.export or flight.export["status"]:
                 continue
@@ -238,7 +234,8 @@ class History:
                     take_offs = self._renumbered(take_offs, before, merge)
             if "first" in flight.options:
                 first_sortie = flight
-            flight.take_off_t = (first_sortie if "--sortie" in flight.options and first_sortie else flight).t0
+            first = first_sortie if "--sortie" in flight.options and first_sortie else flight
+            flight.take_off_t, flight.take_off_h = first.t0, first.h0
             if flight.has_landed:
                 take_offs = take_offs | {str(flight.facts["flight"]): flight.take_off_t}
             flight.before = before  # the last flight into the same archive

@@ -4,7 +4,7 @@ A fault test's limits, timing, workload and seed may not be changed. One that is
 write the change checks it. This page records the reviews of such edits, each made afterwards and apart from the edit, for everything since commit d994524. The promises changed then, so a test of the old wording was wrong.
 Later sections check [the restructuring](#the-restructuring) that followed, [the work on grafts, hints and daemons](#grafts-hints-and-daemons), [release 0.2.0](#release-020), [the field, the data and the co-processor](#the-field-the-data-and-the-co-processor), [everything since 31e1e7d](#everything-since-31e1e7d), [the mends since c4ef9a75](#the-mends-since-c4ef9a75), [those since 72743365](#the-mends-since-72743365), [those since 674ba182](#the-mends-since-674ba182), [those since release 0.3.0](#since-release-030), [the move to one store](#the-move-to-one-store), [the switch to pages](#the-switch-to-pages), [release 0.4.0](#release-040), and last [the mends since then](#since-release-040).
 
-The changes since 656035e9 have pages of their own. [The third reading](third-reading.md) judges them up to 34f8e37f, and [the fourth](fourth-reading.md) those since. Their authors list them by subject: [the late seal](late-seal.md), [its checker](checker-and-late-seals.md), [held readings](held-readings.md), [the bytes of a page](bytes-of-a-page.md), [small sites](small-sites.md), [channels](channels.md), [the gateway](gateway.md), [recorded landslides](recorded-landslides.md) and [two premises](premises.md).
+The changes since 656035e9 have pages of their own. [The third reading](third-reading.md) judges them up to 34f8e37f, [the fourth](fourth-reading.md) those up to f1557818, and [the fifth](fifth-reading.md) those since. Their authors list them by subject: [the late seal](late-seal.md), [its checker](checker-and-late-seals.md), [held readings](held-readings.md), [the bytes of a page](bytes-of-a-page.md), [small sites](small-sites.md), [channels](channels.md), [the gateway](gateway.md), [recorded landslides](recorded-landslides.md) and [two premises](premises.md).
 
 ## What did not change
 - The fifteen seasons of `tests/audit/cases.py` were compared, key by key, with the files in which the breaches were first reported. Faults, seeds, sizes, hours, flights
