@@ -68,7 +68,15 @@ These ran on 7d72cde1. Most ran beside the whole test suite, at a load of 35 to 
 - **A mote turned from `current` to `behind` (C16)** in history 12. It had been killed in mid-round during the landslide, and the pages of that time sealed late between the two flights. It probably lacked one of them, next to its boot. That was not shown, and is among the suspects.
 
 ## The black-box suite
-SEASONS
+**24 of its 27 seasons were played, and all kept every promise,** in 566,170 cases. All 441 mutations were caught. No season had to be told again under the changed contract.
+There was no time to play the suite whole on one commit, and so none for its test that each rule meets a case in some season.
+
+| commit | seasons |
+| --- | --- |
+| 3d242448, before the release's mends | `daemons`, `daemons-mishaps`, `daemons-planted`, `window`, `amnesia`, `winter`, `slide`, `hosts`, `grounded`, `falling`, `flood`, `ribbon`, `ribbon-processes`, `heavy-churn`, `light-churn`, `fog` |
+| 7d72cde1 | `rejoin` |
+| 99f74802, which differs from that in the testbed's channel | `asleep`, `signals`, `neck`, `loop`, `clocks`, `blocks`, `blackout` |
+| **not played** | `landslide`, `silence`, `heavy-churn-processes`, each of which takes hundreds of processes |
 
 Most of a large season's time went into the search for blind sets, since thin shares have some 200 coefficients. It now compares eight columns before it compares whole rows, which is 3.5 times as fast and finds the same sets.
 

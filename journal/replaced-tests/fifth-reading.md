@@ -1,6 +1,6 @@
 # The fifth reading
 
-This page judges every change to an existing test, checker, model or scenario from 3d242448 to UPTO. The syntax trees were compared commit by commit, without docstrings and imports, and every difference was read.
+This page judges every change to an existing test, checker, model or scenario from 3d242448 to 0e840b91. The syntax trees were compared commit by commit, without docstrings and imports, and every difference was read.
 A test that was replaced must have been wrong, and its replacement must be as strict. New tests were read only where they replace an old one.
 
 ## Rightly changed
@@ -12,6 +12,7 @@ A test that was replaced must have been wrong, and its replacement must be as st
 | 158ff454 | Shared helpers moved to `tests/support` | Only paths changed |
 | 7c842401 | `test_refill_frames`: a helper takes a survey | Its default is the old one |
 | 7cddcff5 | `test_taking_turns`: a new test has the default quorum, for 30 | The old one was wrong. A quorum of 30 among 40 motes is refused, so it had never run |
+| d659b965, 9334ab93 | `test_weather`: a sender that waits for a full receiver has a third case, which is expected to fail (S80) | As strict. The two old cases keep their limits, and have no mark |
 | 83710ff4 | `test_hovering`: nine stops must be long, for eight | Stricter |
 
 ## Bounds that are lower
@@ -22,7 +23,8 @@ Both tests pinned an estimate of the plan's, which allowed for a quorum's whole 
 | 7da9e528 | `test_hovering`: the time over twelve boreholes | At least 500 s in all, for over 1,800, and 42 s near each mote, for over 300 | A new test flies one stop of twelve motes with the drone's own code, also with five dead, and must miss none |
 | f36f9290 | `test_what_was_asked`: the time over 200 motes that stand together | At least 500 s, for 800 | The same |
 
-FLOWN
+That test flies only a first stop. [Plans for three sites](../waits.md#the-flight-that-a-plan-asks-for) of up to 50 motes were also flown, with their first motes dead, and missed none. So the first change is accepted.
+**No stop over 200 motes was flown,** so the second bound is lower with only arithmetic behind it.
 
 ## The reader's own changes
 Someone else read these.
