@@ -8,6 +8,7 @@ from frostline.device.coprocessor.messages import Message
 from frostline.formats import hops, visit
 from frostline.formats.frames import KINDS
 from tests.fuzz import answers, archives, coprocessor, csl, flash, former_flash, frames, streams, visits
+from tests.support.hostile import run_cases
 from tests.support.stages import STAGES
 
 pytestmark = pytest.mark.slow
@@ -31,6 +32,11 @@ def test_a_mote_notices_lost_blocks_and_lives_on():
 def test_a_mote_boots_from_hostile_streams():
     ways = {"random", "truncated", "mutated", "nonsense", "headers", "spliced"}
     assert streams.run_on_images(seed=1, cases=300).keys() == ways | {"accepted"}
+
+
+@pytest.mark.long
+def test_a_mote_leads_a_round_with_a_record_too_short_for_a_reading():
+    assert run_cases(streams._try_image, 601, range(686, 687)) == {"nonsense": 1, "accepted": 1}
 
 
 @pytest.mark.long

@@ -45,7 +45,8 @@ def reading_in(record: bytes) -> bytes:
 
 
 def is_urgent_in(record: bytes) -> bool:
-    return is_urgent(record[MINUTE_BYTES:])
+    """Whether a stored reading is urgent. A record that damage has left without a reading is not."""
+    return len(record) > MINUTE_BYTES and is_urgent(record[MINUTE_BYTES:])
 
 
 def age_s(record: bytes, now_s: int) -> int:
