@@ -251,6 +251,7 @@ Of designs that have been replaced:
 - [Held readings, late seals and the office, checked from outside](recorded-landslides.md)
 - [Changed settings and the fuller round, checked from outside](recorded-changes.md)
 - [Release 0.6.0, checked from outside](recorded-release.md)
+- [Upgrades, old bugs, the model and the fuzzers, before 0.6.0](release-checks.md)
 - [Recorded histories of release 0.4.0](recorded-histories-of-the-release.md)
 - [Recorded histories of the mended families of bugs](recorded-histories-of-the-families.md)
 - [The round of pages, checked from outside](closing-checks-from-outside.md)
