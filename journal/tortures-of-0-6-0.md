@@ -1,6 +1,6 @@
 # The tortures of release 0.6.0
 
-The release owed 100 seeds of each torture on its last source. **That was missed.** A seed takes about a minute of a busy core, so 900 take 15 core-hours. The last source had 14 to 16 seeds of each.
+The release owed 100 seeds of each torture on its last source. **That was missed.** A seed takes about a minute of a busy core, so 900 take 15 core-hours. The last sources had about 30 seeds of each.
 No seed lost a sealed reading or changed a payload. They found four new bugs, of which two are mended, and one gap in the checker.
 
 ## What the older tortures never reached
@@ -32,7 +32,8 @@ Each cell gives the seeds that counted, and those of them that failed. Seeds wer
 | `--aimed --backlog` | 31001 | 10, 1 | 16, 0 |
 | `--aimed --rounds` | 36001 | 10, 0 | 15, 0 |
 
-c2649e86 has the last change to the mote. Before those, 57 seeds were played on 3d242448 and just after it, 22 of them with `--rounds`, and four failed.
+c2649e86 has the last change to the mote, but for a guard against a record of under three bytes. On the same mote, 0e840b91 then played 15 more seeds of each kind, from 51001, 52001 and so on to 59001 in the table's order. Only `--rounds` 59008 and 59012 failed.
+Before all those, 57 seeds were played on 3d242448 and just after it, 22 of them with `--rounds`, and four failed.
 Of the smaller tortures, c2649e86 passed 40 of 500 tiny surveys, 6 of 60 aimed overflights, 6 of 30 storms on relays, and 2 of 6 on fading links. None was played with `--branches`.
 The storms must run on the source. On the compiled build their spies are never called, and every seal is reported as false.
 
@@ -41,7 +42,7 @@ The storms must run on the source. On the compiled build their spies are never c
 ## Every seed that failed
 | seed | promise | cause |
 | --- | --- | --- |
-| rounds 4 and 20 | 7 | [S70](bugs/s70-fetched-readings-seal-late.md), which is open. Every late reading had been fetched |
+| rounds 4, 20, 59008 and 59012 | 7 | [S70](bugs/s70-fetched-readings-seal-late.md), which is open. Every late reading had been fetched |
 | rounds 12 | a lone mote refills | [S71](bugs/s71-no-refill-at-the-highest-rates.md). Mended, and the seed passes |
 | changes 38004, backlog 31005 | 1 | [S73](bugs/s73-a-flipped-bit-hides-a-late-seal.md). Mended, and both keep that promise |
 | backlog 31005 | a lone mote refills | Most likely S4. The source copied five pages, and its own readings filled its flash six hours later. The erasure was not traced |

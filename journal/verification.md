@@ -3,6 +3,24 @@
 Edits to tests and checkers were reviewed afterwards, apart from the work that made them
 ([replaced-tests.md](replaced-tests/README.md), and [below](#changes-made-after-a-test-failed)). Runs that failed are listed too. The newest come first.
 
+## Release 0.6.0
+Two small changes of `src/` followed 7d72cde1: [a race in the testbed](pages-on-many-machines.md#a-fault-of-the-testbed), and a guard against [a record that is too short](release-checks.md).
+
+| check | commit | result |
+| --- | --- | --- |
+| `.ci/run` | 7d72cde1 | passed, with 11,051 tests |
+| the landslide on 3,000 real processes | 3d242448 | [every promise kept](pages-on-many-machines.md#one-machine) |
+| 3,000 real processes on 25 failing machines | 940442d0 | no loss and no wrong value, but [**seals were late**](pages-on-many-machines.md#twenty-five-machines) |
+| the rate and the energy | 3d242448 | [their page](rate-and-energy.md) |
+| the weathers | see their page | [**20 of 24** kept promise 7](weathers-of-0-6-0.md) |
+| the tortures | c2649e86 and 0e840b91 | [**5 of 272 seeds failed**](tortures-of-0-6-0.md) |
+| `make history`, `history-landslides` and `blackbox` | mostly 7d72cde1 | [**two histories of landslides failed,** and three seasons were not played](recorded-release.md) |
+| upgrades, old bugs' scripts, the model and the fuzzers | several | [their page](release-checks.md) |
+| `make demo` and `make test`, from a fresh clone on two cores | 811bdbdf | passed, in 2.6 and 5.6 minutes with their set-up |
+| `sim`, `check` and `fly` from a wheel and from a git URL, outside the checkout | 811bdbdf | passed |
+
+The machine's load was often over 50, on 32 cores.
+
 ## Release 0.5.0
 Three small changes of `src/` followed e591863b: [two undone mends](bugs/t68-last-finds.md), and one of [A49](bugs/a49-routine-flight.md). No check below ran on those.
 
