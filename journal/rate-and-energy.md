@@ -26,7 +26,7 @@ The later mends of the mote are meant to leave calm runs alone. The first three 
 | `rate 3000:3700:64` | 802 to 804 | 99.99%, 100% and 99.98% in time | passed |
 | `rate 3000:6600:28` | 802 to 804 | 100% each | passed |
 | `rate 3000:3700:64 --hours 26 --window 24 --bury` | 805 | 99.94% in time. The mean mote's radio spent 267, 269 and 267 in the three thirds after the start | passed |
-| both top rates with `--hours 49 --bury` | 801 | 99.99% and 100% in time. The busiest 1% spent 384 and 364, or 512 and 489 with the processor. The mean mote rose by under 2% | **not ended** when this was written |
+| both top rates with `--hours 49 --bury` | 801 | 99.99% and 100% in time. The busiest 1% spent 384 and 364, or 512 and 489 with the processor. The mean mote rose by under 2% | passed. The largest blind sets had 528 and 642 motes |
 | `processor --rate 3700:64 --hours 3` | 807 | counted: 690 mJ for the busiest 1%, of which the radio 508. So short a run is mostly start-up, and its relays have not yet taken turns | not run |
 | `paces rate:25:1500 rate:100:3000` | 821 to 823 | all in time. | passed |
 | `rate 3000:3700:64 3000:6600:28 --radio cc2420 --hours 5` | 806 | **66.3% and 82.5% in time** | **promise 7 broken** |
@@ -39,7 +39,7 @@ The later mends of the mote are meant to leave calm runs alone. The first three 
 | `peers` | 4 | [the results](../docs/results.md#beside-other-ways-to-store) have it. The other designs are within 3% of [their earlier energies](peers.md#the-results) | decoded only |
 | `energy --board --motes 300`, with the rival link layers | 861 | given up after three hours of `lpl-timed`, in which **its mean mote spent 6,200 to 10,200 mJ an hour,** against 190 under the tree round. The cause was not traced, and `tsch-timed` was not reached. That is no fair peer, so the results no longer compare them | not run |
 
-**The top rate has not been checked past a window of 48 hours.** An hour takes over two minutes to play, so the run that was checked has a window of 24.
+Each run of 49 hours took two hours to play, and under five minutes to check on twelve cores.
 
 ## The top rates need channels that differ
 `survey new` accepted the top rates for any radio that sleeps, and they had been played only on the board. On the cc2420 the mesh sealed 2,490 and 5,020 an hour, and fell behind from the first hours.
