@@ -13,7 +13,7 @@ The later mends of the mote are meant to leave calm runs alone. The first three 
 | 100 motes | 1,120 | 3,000 | 3,000 | met |
 | the busiest 1% at k = 800, radio, mJ an hour | 128 | 90 | **91.6** | [the mean mote](quiet-turns.md#what-is-left), which spends three quarters as much. The first hour adds 4 |
 | with the processor | 156 | 115 | **121.5** | the processor's profile is flat, and the link layer takes 44% of it |
-| the same at the top rate | | 700 | 533 | met, at 3,700 an hour and not at 6,000 |
+| the same at the top rate | | 700 | 512 | met, at 3,700 an hour and not at 6,000 |
 | bytes stored an hour | 268 | 250 | 249 | met by less than another seed might differ |
 | random motes that decode, at k = 800 | 333 | 520 at most | 501 to 503 | met |
 | the same at the top rates | | 520 at most | **503 to 540** | three runs of seven needed more. [A page that has only just sealed](bytes-of-a-page.md#lean-shares) can need 550 |
