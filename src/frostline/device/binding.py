@@ -25,7 +25,7 @@ from frostline.device.clock import uptime_s
 from frostline.device.eui64 import EUI64_BYTES, emulated_eui64, name_eui64, pack_eui64
 from frostline.device.folder import MoteFolder
 from frostline.device.settings_file import MoteSettings, read_settings, write_settings
-from frostline.device.stamp import is_stamped, stamp, unstamp
+from frostline.device.stamp import is_from_before_stamps, is_stamped, stamp, unstamp
 from frostline.errors import UserError
 from frostline.formats.survey import DIRECT
 from frostline.formats.visit import MARK_BYTES, WHICH_BOARD
@@ -49,7 +49,7 @@ class Binding:
         earlier = _read_bound(folder, settings)
         self._written = {folder.bound_settings: earlier, folder.settings: settings}  # in the order of writing
         self._settings = _bound_as(earlier, settings)
-        self._is_stamped = is_stamped(folder)
+        self._is_stamped = is_stamped(folder) or is_from_before_stamps(folder)
         self._found: str | None = None  # the radio's address, once this process has seen a radio
         self._state: State | None = None
         self._visited_s = -inf  # by the uptime
@@ -111,7 +111,9 @@ class Binding:
         if raw == WHICH_BOARD:
             return bytes.fromhex(self._settings.dismissal) if self.is_another_board else b""
         self._visited_s = uptime_s()
-        if not self.is_another_board and self._give_way_to(raw):
+        if self._settings.is_move_untold and not self.is_another_board:
+            self._tell_of_move(raw)
+        elif not self.is_another_board and self._give_way_to(raw):
             self._settle()
         return bytes([self.is_another_board]) + pack_eui64(self._found or "")
 
@@ -133,6 +135,16 @@ class Binding:
         config = self._settings.config
         return "" if config.link_layer == DIRECT else emulated_eui64(config.mote)
 
+    def _tell_of_move(self, raw: bytes) -> None:
+        """Record that a drone has met the mote since an earlier release moved it to this board.
+
+        `raw` is the address of the radio that the drone knew. The mote has left that one, so a drone whose
+        archive is a backup cannot dismiss this board with it either.
+        """
+        left = {*self._settings.moved_between, *[name_eui64(raw)] * (len(raw) == EUI64_BYTES)}
+        self._settings = replace(self._settings, moved_between=tuple(sorted(left)), is_move_untold=False)
+        self.tend()
+
     def _give_way_to(self, raw: bytes) -> bool:
         """Dismiss this board if the drone has met the same mote id on another radio. Return whether it did.
 
@@ -142,7 +154,8 @@ class Binding:
         known = name_eui64(raw) if len(raw) == EUI64_BYTES else ""
         if known in ("", settings.eui64 or self._found, *settings.moved_between):
             return False
-        self._settings = replace(settings, eui64=known, dismissal=secrets.token_hex(MARK_BYTES))
+        dismissal = secrets.token_hex(MARK_BYTES)
+        self._settings = replace(settings, eui64=known, dismissal=dismissal, is_move_untold=False)
         self._is_stamped = False
         return True
 
@@ -187,5 +200,9 @@ def _bound_as(earlier: MoteSettings | None, settings: MoteSettings) -> MoteSetti
     if not (earlier and earlier.eui64):
         return settings
     return replace(
-        settings, eui64=earlier.eui64, moved_between=earlier.moved_between, dismissal=earlier.dismissal
+        settings,
+        eui64=earlier.eui64,
+        moved_between=earlier.moved_between,
+        dismissal=earlier.dismissal,
+        is_move_untold=earlier.is_move_untold,
     )

@@ -32,6 +32,7 @@ class MoteSettings:
     eui64: str = ""  # of the radio that its id is bound to; a bench's mote may have none (binding.py)
     moved_between: tuple[str, ...] = ()  # the radios that `--moved-to` of 0.4.0 or 0.5.0 moved it from and to
     dismissal: str = ""  # drawn at random when a drone dismisses the board, so that drones can recognise it
+    is_move_untold: bool = False  # no drone has met the mote since `--moved-to` moved it
 
     @property
     def clock(self) -> SurveyClock:
@@ -52,6 +53,7 @@ def read_settings(path: Path) -> MoteSettings:
         # With one wrong digit in its own key, a mote would seal readings that the drone takes for forgeries.
         if values.pop("checksum", None) != _checksum(values):
             raise ValueError("a key or another setting is wrong, since it does not match the checksum")
+        values.setdefault("is_move_untold", values.get("word") == "given")  # as 0.4.0 and 0.5.0 wrote it
         settings = msgspec.convert(values, MoteSettings)
         is_former = values.get("format") in FORMER_FORMATS
         return replace(settings, config=reshaped(settings.config)) if is_former else settings

@@ -18,6 +18,7 @@ from frostline.device.flash_contents import has_store, records_in
 from frostline.device.folder import MoteFolder
 from frostline.device.image_flash import ERASED, ImageFlash
 from frostline.device.settings_file import format_of, read_settings, write_settings
+from frostline.device.stamp import is_from_before_stamps, stamp
 from frostline.device.unread_blocks import note_unread, recall_unread
 from frostline.errors import UserError
 from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES, mac
@@ -82,10 +83,10 @@ def upgrade_mote(folder: MoteFolder, config: MoteConfig, flash: DeviceFlash, hel
     if not (is_due or new or is_former(first)):
         if format_of(folder.settings) < FORMAT:  # 0.4.0 and 0.5.0 would misread what this release adds
             with suppress(OSError, UserError):  # a disk that takes no writes stops no mote
-                write_settings(folder.settings, read_settings(folder.settings))
+                _upgrade_settings(folder)
         return held
     _refuse_anothers_readings(held, config, flash)
-    write_settings(folder.settings, read_settings(folder.settings))  # no former release starts from now on
+    _upgrade_settings(folder)
     if is_unused and held.strip(ERASED):  # its first start was cut short
         _keep_images(folder, config, old := held, new := upgraded(first, config))
     elif is_due:
@@ -101,6 +102,16 @@ def upgrade_mote(folder: MoteFolder, config: MoteConfig, flash: DeviceFlash, hel
         folder.upgrade.unlink()
         sync_folder(folder.path)
     return held
+
+
+def _upgrade_settings(folder: MoteFolder) -> None:
+    """Write the mote's settings in today's format, after which no former release starts.
+
+    The stamp goes first, since only the old settings show that the folder is owed one.
+    """
+    if is_from_before_stamps(folder):
+        stamp(folder)
+    write_settings(folder.settings, read_settings(folder.settings))
 
 
 def _refuse_anothers_readings(held: bytes, config: MoteConfig, flash: DeviceFlash) -> None:
