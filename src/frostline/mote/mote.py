@@ -84,6 +84,7 @@ class Mote:
         if sizing := sizing_in(state.store.registers.get(SIZING)):
             config = raised(config, shape, sizing)
             state.store.resize(room_of(config, protocol))
+        state.store.ages.knows_window = state.is_first_boot
         self.config = config
         self.clock = state.clock
         self.wake_at_s = 0.0

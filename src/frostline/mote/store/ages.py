@@ -10,6 +10,13 @@ independent measures both show (journal/what-may-free-room.md).
 
 A visit to another mote counts too, less exactly. Time in which the mote was off counts once two visits and
 the clock agree on it.
+
+Under a load over k the count is too high, and only the clock and the length of the window are left to protect
+a page. Two more rules cover a fault in either (journal/unfetched-pages.md):
+
+- A clock that two visits have found to run fast counts only at the rate that they measured.
+- From a restart until the drone meets it, a mote may have lost a longer window in a rollback. Such a load
+  then pushes out no page that came after the last flight, until the longest possible window has passed.
 """
 
 from contextlib import suppress
@@ -24,6 +31,8 @@ from frostline.mote.time.clock import LAST_S
 
 _SLACK_S = 300  # of one clock on the other, since they are not read at one instant
 _AGREED_SHARE = 16  # of the time between two visits, by which the hardware clock may differ
+_OVER_K_SHARE = 32  # of a page's age, by which the count may be ahead of the clock under a load of k
+_OVER_K_S = 2 * HOUR_S  # likewise, since readings come in bursts and are counted a round at a time
 _VISITS_MAX = 4  # a third of a window apart, so that one is from before it
 _HEARSAY_S = 2 * HOUR_S  # within which the round tells of a visit, if at all (mote/pages/hearsay.py)
 _LAST_FIELDS = 3
@@ -61,6 +70,7 @@ class Ages:
     def __init__(self, room: Room, pages: Stream, note: int, saved: bytes) -> None:
         self.now_s = 0
         self.lead_s = 0  # by which a host with a second clock has lately seen the mote's clock gain
+        self.knows_window = False  # the flash is new, or the drone has met the mote since its boot
         self._room = room
         self._pages = pages
         self._visited_s = 0  # the earliest true time of the last visit
@@ -135,8 +145,25 @@ class Ages:
         """The least number of seconds that must have passed since this segment got its first page."""
         later = [one for one in self._visits if segment.number < one.pages]
         by_clock_s = self.now_s - min([segment.stamp_s] + [one.stream_s for one in later])
-        earned = _earned_in(segment.note, self._pages.start_of(segment))
-        return self.of_a_page(by_clock_s, earned, later[0] if later else None)
+        return self.of_a_page(by_clock_s, self._earned_by(segment), later[0] if later else None)
+
+    def _earned_by(self, segment: Segment) -> int:
+        return _earned_in(segment.note, self._pages.start_of(segment))
+
+    def _awaits_drone(self, following: Segment) -> bool:
+        """Whether the pages before the segment `following` must stay, although they seem to have left the
+        window.
+
+        They must if the mote may have lost a longer window, some came after the last visit, and the load has
+        been over k since.
+        """
+        earned, by_clock_s = self._earned_by(following), self._less_gain_s(self.now_s - following.stamp_s)
+        if self.knows_window or (self._visits and not self._counted_s(self._visited_earned, earned)):
+            return False
+        within_k_s = by_clock_s + by_clock_s // _OVER_K_SHARE + _OVER_K_S
+        return (
+            by_clock_s <= self._room.longest_kept_s and self._counted_s(earned, self._pages.note) > within_k_s
+        )
 
     def of_a_page(self, by_clock_s: int, earned: int, next_visit: _Visit | None = None) -> int:
         """A page's proved age in seconds: the lower of `by_clock_s`, its age by the mote's clock, and the
@@ -145,11 +172,21 @@ class Ages:
         `earned` is the count of earned bytes when the page came, and `next_visit` is the first visit after
         it.
         """
-        by_clock_s -= self.lead_s
+        by_clock_s = self._less_gain_s(by_clock_s)
         shown_s = self._counted_s(earned, self._pages.note)
         if next_visit and shown_s < by_clock_s:
             shown_s = max(shown_s, self._by_visits_s(earned, next_visit))
         return max(min(by_clock_s, shown_s), 0)
+
+    def _less_gain_s(self, by_clock_s: int) -> int:
+        """A time by the mote's clock, less what the host or the drone has seen that clock gain."""
+        least_s = by_clock_s - self.lead_s
+        if len(self._visits) > 1:
+            earlier, last = self._visits[-2:]
+            passed_s, shown_s = last.true_s - earlier.true_s, last.stream_s - earlier.stream_s
+            if shown_s > passed_s + passed_s // _AGREED_SHARE + _HEARSAY_S:
+                least_s = min(least_s, by_clock_s * passed_s // shown_s)
+        return least_s
 
     def _by_visits_s(self, earned: int, first: _Visit) -> int:
         """A lower bound on a page's age in seconds, from the drone's visits. It is the sum of three times:
@@ -161,7 +198,7 @@ class Ages:
         pages, before_s = self._pages, 0
         at = min(first.pages - pages.segments[0].number, len(pages.segments)) - 1
         if (newest := pages.segments[at]).number < first.pages:  # unless segments have been lost
-            before_s = self._counted_s(earned, _earned_in(newest.note, pages.start_of(newest)))
+            before_s = self._counted_s(earned, self._earned_by(newest))
         return before_s + self._visited_s - first.true_s + self._counted_s(self._visited_earned, pages.note)
 
     def _counted_s(self, earned: int, later: int) -> int:
@@ -175,6 +212,6 @@ class Ages:
         """
         segments = self._pages.segments
         for at in range(1, len(segments)):
-            if self.opened_s(segments[at]) <= self._room.kept_s:
+            if self.opened_s(segments[at]) <= self._room.kept_s or self._awaits_drone(segments[at]):
                 return segments[: at - 1]
         return segments[:-1]

@@ -96,6 +96,11 @@ class Room:
     def longest_window_hours(self) -> int:
         return self._hours_at(self.least_hour_bytes)
 
+    @property
+    def longest_kept_s(self) -> int:
+        """For how long pages would be kept, if the survey had the longest window that its flash allows."""
+        return (self.longest_window_hours() + _MARGIN_HOURS) * HOUR_S
+
     def timely_window_hours(self) -> int:
         """The longest window, in hours, in which pages always find room if flights come once in each window.
 

@@ -1,0 +1,86 @@
+"""A load over k pushes out no page that a flight may still be owed (M67, M68), and a late drone stops no
+load within k.
+"""
+
+from random import Random
+
+import pytest
+
+from frostline.formats.limits import HOUR_S
+from frostline.mote.store.store import NoRoom
+from tests.support.store.desk import PAGE_BYTES, Desk
+
+pytestmark = pytest.mark.slow
+
+
+def pages_of(desk, load, hours, clock_rate=1.0, rng=None, from_s=0):
+    """Offer pages at `load` times k. Yield each one's number, its true hour, and whether it was stored."""
+    readings = (PAGE_BYTES + 8) * desk.room.readings_per_hour // desk.room.hour_count + 1
+    page_hours = readings / desk.room.readings_per_hour / load
+    for number in range(int(hours / page_hours)):
+        desk.now_s = from_s + int(number * page_hours * clock_rate * HOUR_S)
+        try:
+            is_stored = desk.add_page(number) >= 0
+        except NoRoom:
+            is_stored = False
+        desk.store.note_fresh(readings, desk.now_s)
+        if rng and rng.random() < 0.002:
+            desk.store.save_marks()
+            desk.boot()
+        yield number, number * page_hours, is_stored
+
+
+def assert_window_is_kept(desk, pages, window_hours):
+    stored = {}
+    for number, hour, is_stored in pages:
+        stored |= {number: hour} if is_stored else {}
+        if number % 100 == 0:
+            assert {one for one, at in stored.items() if at > hour - window_hours} <= set(desk.pages())
+    assert stored.keys() - set(desk.pages()), "older pages must still go"
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_mote_that_has_lost_a_longer_window_keeps_it_under_any_load(seed):
+    rng, desk = Random(seed), Desk(window_hours=48)
+    longest = desk.room.longest_window_hours()
+    pages = pages_of(desk, rng.uniform(1.1, 3), 1.3 * longest, rng=rng)
+    assert_window_is_kept(desk, pages, longest)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_clock_that_visits_found_fast_erases_nothing_of_the_window_under_any_load(seed):
+    rng, desk = Random(seed), Desk(window_hours=200)
+    clock_rate, load = rng.uniform(1.5, 20), rng.uniform(5.5, 12)
+    for true_s in 0, 100 * HOUR_S:
+        desk.now_s = int(true_s * clock_rate)
+        desk.store.note_visit(true_s, true_s, desk.now_s, desk.now_s)
+    assert_window_is_kept(desk, pages_of(desk, load, 400, clock_rate, from_s=desk.now_s), 200)
+
+
+def test_with_no_flight_a_mote_that_knows_its_window_stores_a_load_over_k():
+    desk = Desk()
+    desk.visit()
+    assert all(one[2] for one in pages_of(desk, 10, 0.3 * desk.room.longest_window_hours()))
+
+
+@pytest.mark.parametrize("load", [0.5, 1.0])
+def test_with_no_flight_a_load_within_k_is_always_stored(load):
+    desk = Desk()
+    assert all(one[2] for one in pages_of(desk, load, 2 * desk.room.longest_window_hours() / load))
+
+
+@pytest.mark.parametrize("is_met", [True, False], ids=["visited", "told by the round"])
+def test_with_flights_in_time_a_load_over_k_is_always_stored(is_met):
+    desk, flown = Desk(), 0
+    for _, hour, is_stored in pages_of(desk, 10, 0.3 * desk.room.longest_window_hours()):
+        assert is_stored
+        if hour > flown + 47:
+            flown, now_s = hour, desk.now_s
+            desk.visit() if is_met else desk.store.hear_of_visit(now_s, now_s, now_s)
+
+
+def test_one_late_flight_ends_the_wait():
+    desk = Desk()
+    assert not [*pages_of(desk, 10, 0.15 * desk.room.longest_window_hours())][-1][2]
+    desk.visit()
+    assert desk.add_page(0) >= 0
