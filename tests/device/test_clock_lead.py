@@ -28,6 +28,7 @@ def test_with_any_fast_clock_steps_and_restarts_the_window_stays_and_older_pages
         for number in range(1, 60):
             if number % 12 == 1:
                 board.rate = rng.choice([0.5, 1, 1.5, 3, 3.9]) if number > 1 else 3.9
+            board.mote.state.store.ages.knows_window = True  # or no page would go until the drone came (M67)
             board.wait(1_200)
             board.mote.state.store.note_fresh(15 * SHORT.readings_per_hour, board.mote.state.now_s)
             with suppress(NoRoom):
