@@ -1,0 +1,95 @@
+"""The open bugs of an archive that has missed a flight, has lost part of its log, or turns up late."""
+
+import shutil
+
+import pytest
+
+from frostline.csv_files import rows_of
+from tests.support.commands import frostline
+from tests.support.known import known_bug, promised
+from tests.support.statements import Field, after_each_commit
+
+pytestmark = pytest.mark.slow
+
+
+@pytest.mark.parametrize("met", [5, pytest.param(6, marks=known_bug("A110"))])
+def test_an_archive_that_missed_a_flight_is_called_old(tmp_path, monkeypatch, met):
+    field, backup = Field(tmp_path, monkeypatch), tmp_path / "backup.sqlite"
+    field.fly()
+    shutil.copy(field.path, backup)
+    field.log(1, 4)
+    field.fly()
+    field.log(1, 4)
+    shutil.copy(backup, field.path)
+    said = field.fly("--trust-clock", route=range(met)).stdout
+    assert f"{6 - met} silent" in said
+    with promised():
+        assert "OLD ARCHIVE" in said
+
+
+@pytest.mark.parametrize("flips", [False, pytest.param(True, marks=known_bug("A111"))])
+def test_a_damaged_log_of_a_killed_flight_costs_no_reading_unsaid(tmp_path, monkeypatch, flips):
+    """The copy is what a power cut would leave, just after the commit that has the last reading."""
+    field, left = Field(tmp_path, monkeypatch), tmp_path / "left"
+    field.fly()
+    taken = {field.offer(mote) for mote in field.all}
+
+    def copy_once(archive):
+        if sum(archive.reading_counts().values()) == len(taken) and not left.exists():
+            shutil.copytree(field.path.parent, left, ignore=shutil.ignore_patterns("*-shm"))
+
+    with after_each_commit(copy_once):
+        field.fly()
+    assert field.export("left")[0] == taken
+    log = left / "archive.sqlite-wal"
+    if flips and log.exists() and (raw := bytearray(log.read_bytes())):
+        raw[100] ^= 1  # in its first page
+        log.write_bytes(raw)
+    check = frostline("archive", "check", left / "archive.sqlite")
+    home = field.export("left")[0]
+    with promised():
+        assert check.exit_code == 1 or home == taken
+
+
+@pytest.mark.parametrize("is_old", [False, pytest.param(True, marks=known_bug("A112"))])
+def test_a_visit_that_finds_a_wrong_clock_marks_its_readings(tmp_path, monkeypatch, is_old):
+    field, old, newest = Field(tmp_path, monkeypatch), tmp_path / "old.sqlite", tmp_path / "newest.sqlite"
+    field.fly()
+    shutil.copy(field.path, old)
+    field.log(1)
+    field.kill(0)
+    field.fly("--retire", 0, "--roll-call")
+    shutil.copy(field.path, newest)
+    field.restart(5, down_hours=1, jump_hours=1)
+    reading = field.offer(5)
+    field.log(1)
+    shutil.copy(old if is_old else newest, field.path)
+    facts = field.facts("--trust-clock")
+    assert facts["is_dated"] and facts["has_old_record"] == is_old
+    frostline("archive", "merge", field.survey, newest)
+    field.export()
+    (row,) = (row for row in rows_of(tmp_path / "exports/readings.csv") if row["reading"] == reading)
+    with promised():
+        assert row["dating"] != "stamped"
+
+
+@pytest.mark.parametrize("dead", [[], pytest.param([4, 5], marks=known_bug("A113"))])
+def test_the_newest_archive_keeps_its_verdicts_if_it_is_found_after_a_recovery(tmp_path, monkeypatch, dead):
+    field, found = Field(tmp_path, monkeypatch), tmp_path / "found.sqlite"
+    field.kill(*dead)
+    field.fly("--roll-call", *(["--retire", "4,5"] if dead else []))
+    field.log(7, 0, 1)
+    field.fly()
+    lasting = {hour for hour, as_of in field.as_of().items() if as_of >= hour + 4}
+    assert lasting
+    shutil.copy(field.path, found)
+    shutil.rmtree(field.path.parent)
+    field.forget_archives()
+    field.log(1, 0, 1)
+    field.fly("--recover", f"0-{5 - len(dead)}")
+    assert frostline("archive", "merge", field.survey, found).exit_code == 0
+    field.log(1, 0, 1)
+    field.fly()
+    kept = field.as_of().keys()
+    with promised():
+        assert lasting <= kept
