@@ -8,9 +8,16 @@ import pytest
 
 from frostline.formats.limits import HOUR_S
 from frostline.mote.store.store import NoRoom
+from tests.support.mote_host import MoteHost, pull
 from tests.support.store.desk import PAGE_BYTES, Desk
 
 pytestmark = pytest.mark.slow
+
+
+def restarted(window_hours=48):
+    desk = Desk(window_hours)
+    desk.store.ages.knows_window = False
+    return desk
 
 
 def pages_of(desk, load, hours, clock_rate=1.0, rng=None, from_s=0):
@@ -26,7 +33,7 @@ def pages_of(desk, load, hours, clock_rate=1.0, rng=None, from_s=0):
         desk.store.note_fresh(readings, desk.now_s)
         if rng and rng.random() < 0.002:
             desk.store.save_marks()
-            desk.boot()
+            desk.boot().ages.knows_window = False
         yield number, number * page_hours, is_stored
 
 
@@ -41,7 +48,7 @@ def assert_window_is_kept(desk, pages, window_hours):
 
 @pytest.mark.parametrize("seed", range(4))
 def test_a_mote_that_has_lost_a_longer_window_keeps_it_under_any_load(seed):
-    rng, desk = Random(seed), Desk(window_hours=48)
+    rng, desk = Random(seed), restarted()
     longest = desk.room.longest_window_hours()
     pages = pages_of(desk, rng.uniform(1.1, 3), 1.3 * longest, rng=rng)
     assert_window_is_kept(desk, pages, longest)
@@ -58,20 +65,20 @@ def test_a_clock_that_visits_found_fast_erases_nothing_of_the_window_under_any_l
 
 
 def test_with_no_flight_a_mote_that_knows_its_window_stores_a_load_over_k():
-    desk = Desk()
+    desk = restarted()
     desk.visit()
     assert all(one[2] for one in pages_of(desk, 10, 0.3 * desk.room.longest_window_hours()))
 
 
 @pytest.mark.parametrize("load", [0.5, 1.0])
 def test_with_no_flight_a_load_within_k_is_always_stored(load):
-    desk = Desk()
+    desk = restarted()
     assert all(one[2] for one in pages_of(desk, load, 2 * desk.room.longest_window_hours() / load))
 
 
 @pytest.mark.parametrize("is_met", [True, False], ids=["visited", "told by the round"])
 def test_with_flights_in_time_a_load_over_k_is_always_stored(is_met):
-    desk, flown = Desk(), 0
+    desk, flown = restarted(), 0
     for _, hour, is_stored in pages_of(desk, 10, 0.3 * desk.room.longest_window_hours()):
         assert is_stored
         if hour > flown + 47:
@@ -80,7 +87,16 @@ def test_with_flights_in_time_a_load_over_k_is_always_stored(is_met):
 
 
 def test_one_late_flight_ends_the_wait():
-    desk = Desk()
+    desk = restarted()
     assert not [*pages_of(desk, 10, 0.15 * desk.room.longest_window_hours())][-1][2]
     desk.visit()
     assert desk.add_page(0) >= 0
+
+
+def test_a_mote_doubts_its_window_from_a_restart_until_the_drone_meets_it():
+    host = MoteHost()
+    assert host.mote.state.store.ages.knows_window
+    host = host.reboot()
+    assert not host.mote.state.store.ages.knows_window
+    pull(host.mote, host.config, host.clock_s)
+    assert host.mote.state.store.ages.knows_window

@@ -70,7 +70,7 @@ class Ages:
     def __init__(self, room: Room, pages: Stream, note: int, saved: bytes) -> None:
         self.now_s = 0
         self.lead_s = 0  # by which a host with a second clock has lately seen the mote's clock gain
-        self.knows_window = False  # the flash is new, or the drone has met the mote since its boot
+        self.knows_window = True  # the mote clears this if it has restarted, until the drone meets it
         self._room = room
         self._pages = pages
         self._visited_s = 0  # the earliest true time of the last visit
