@@ -8,6 +8,7 @@ import signal
 import socket
 import ssl
 import subprocess
+import tarfile
 import threading
 import time
 from contextlib import ExitStack, suppress
@@ -24,7 +25,7 @@ from frostline.device.clock import SurveyClock
 from frostline.drone.archive.with_office import open_with_office
 from frostline.formats.probe import ProbeLayout
 from frostline.formats.survey import HOUR_S, Survey
-from frostline.formats.survey_file import pack_survey
+from frostline.formats.survey_file import pack_survey, read_survey
 from frostline.gateway.client import Client, NotStored, read_credential
 from tests.support.bench import wait_until
 from tests.support.commands import PROGRAM, frostline
@@ -230,3 +231,11 @@ class Gateway:
             return False
 
         wait_until(is_stored, "the office has taken an upload")
+
+
+def unpack_0_6_0(office: OfficeRig) -> dict:
+    """Give the rig the survey, office and gateway that tests/office/earlier/make.py made with 0.6.0."""
+    with tarfile.open(Path(__file__).parents[1] / "office/earlier/0.6.0.tar.xz") as kept:
+        kept.extractall(office.folder, filter="tar")
+    office.survey = read_survey(office.folder / "survey.toml")
+    return json.loads((office.folder / "told.json").read_text())

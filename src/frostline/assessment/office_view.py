@@ -1,14 +1,14 @@
 """What the office knows between flights: of each mote, of the gateways, and of its own publishing."""
 
+import sqlite3
 from collections.abc import Collection, Container
 from contextlib import closing
 from math import inf
 from pathlib import Path
 from typing import NamedTuple
 
-from frostline.drone.archive.office_file import open_to_read
-from frostline.drone.archive.tables import UNREADABLE
-from frostline.errors import UserError
+from frostline.drone.archive.office_access import OfficeReader
+from frostline.drone.archive.office_file import last_number
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.office import core
 from frostline.office.alarms import Event
@@ -53,17 +53,13 @@ class OfficeFile:
 
     def __init__(self, path: Path, admitted: Collection[int]) -> None:
         self.admitted = admitted
-        try:
-            with closing(open_to_read(path)) as file:
-                self.memory = memory_in(file)
-                newest = "SELECT number, record FROM events ORDER BY number DESC LIMIT ?"
-                events = file.execute(newest, (_EVENTS_SHOWN,)).fetchall()
-                (self.readings,) = file.execute("SELECT coalesce(max(number), 0) FROM readings").fetchone()
-                destinations = destinations_in(file)
-        except UNREADABLE as error:
-            raise UserError(
-                f"{path} cannot be read ({error}); restore a backup of it, or move it away"
-            ) from error
+        with closing(OfficeReader(path)) as reader:
+            reader.ask(self._read)
+
+    def _read(self, file: sqlite3.Connection) -> None:
+        self.memory, self.readings, destinations = memory_in(file), last_number(file), destinations_in(file)
+        newest = "SELECT number, record FROM events ORDER BY number DESC LIMIT ?"
+        events = file.execute(newest, (_EVENTS_SHOWN,)).fetchall()
         self.events: list[Event] = [
             event for _, record in events if (event := event_in(record))
         ]  # newest first

@@ -1,7 +1,7 @@
 """`frostline archive`: checking all of a drone's archive, and merging others into it."""
 
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 import click
@@ -14,6 +14,7 @@ from frostline.drone.archive.checking import check_archive
 from frostline.drone.archive.file import awaits_upgrade, mend, sole_flight
 from frostline.drone.archive.images import LOG, beside, is_blank
 from frostline.drone.archive.office_file import office_file_of
+from frostline.drone.archive.office_repair import is_office_file
 from frostline.drone.coverage import id_ranges, name_spans
 from frostline.drone.merging.merge import Merged, merge_archives
 from frostline.drone.whereabouts import (
@@ -27,7 +28,14 @@ from frostline.errors import UserError, writing
 from frostline.formats.dates import Calendar
 from frostline.formats.survey import Survey
 from frostline.formats.survey_file import read_survey
-from frostline.office.store import check_office_file, merge_office_files
+from frostline.office.backups import (
+    check_office_file,
+    mend_office_file,
+    merge_office_files,
+    office_files_beside,
+)
+from frostline.office.credentials import FOLDER
+from frostline.office.store import begin_archive
 
 _STILL_DAMAGED = (
     "DAMAGED: one of these archives was found damaged, and no other makes that good; merge a backup too, or"
@@ -60,6 +68,18 @@ def check(given: Path, is_mended: bool, as_json: bool) -> None:
       frostline archive check glacier
     """
     path, survey = archive_at(given), survey_at(given)
+    if is_office_file(path):
+        checked = check_office_file(path, None, None)
+        lines = [
+            f"{path}: {checked.readings:,} readings",
+            *(checked.faults or ["it is whole, by its checksums"]),
+        ]
+        facts = {"readings": checked.readings, "damage": checked.faults, "is_whole": not checked.faults}
+        print_result(facts, lines, as_json)
+        sys.exit(INCOMPLETE if checked.faults else 0)
+    repair = ""
+    if is_mended and survey and office_file_of(path).exists():
+        repair = mend_office_file(office_file_of(path), survey)
     with counting_bar("checking", "motes") as progress:
         if is_mended and path.is_file() and not is_blank(path, beside(path.resolve(), LOG)):
             with sole_flight(path):
@@ -69,8 +89,10 @@ def check(given: Path, is_mended: bool, as_json: bool) -> None:
                 opened.require_of(survey)
             found, damage = check_archive(opened, survey, progress), opened.damage()
             gaps = list(_gap_lines(opened))
-    of_the_office = check_office_file(office_file_of(path), survey)
-    damage += of_the_office.faults
+            offices = {
+                one: check_office_file(one, survey, opened) for one in office_files_beside(path, survey)
+            }
+    damage += [fault for one in offices.values() for fault in one.faults]
     faults = list(damage)
     if found.forged:
         faults.append(
@@ -82,7 +104,7 @@ def check(given: Path, is_mended: bool, as_json: bool) -> None:
     how = "by its checksums and its sources' MACs" if survey else "by its checksums"
     counts = f"{found.flights:,} flights, {found.readings:,} readings and {found.reports:,} health reports"
     lines = [f"{path}: {counts}", *(faults or [f"it is whole, {how}"]), *gaps]
-    lines += [f"{office_file_of(path)}: {of_the_office.readings:,} readings"] * bool(of_the_office.readings)
+    lines += [f"{file}: {one.readings:,} readings" for file, one in offices.items()] + [repair] * bool(repair)
     if awaits_upgrade(path):
         lines.append(
             "it is of an earlier release, and may read slowly until a flight or --mend takes it over"
@@ -101,7 +123,8 @@ def merge(given: Path, others: tuple[Path, ...], out: Path | None, as_json: bool
     """Add to a survey's archive all that others hold: another team's, or a backup's.
 
     Any order gives the same archive, and the others are only read. Exits 1 if their orders to the mesh
-    conflict, and names the flight that settles that.
+    conflict, and names the flight that settles that. An office's file is merged too, if it is named or lies
+    beside one of the others.
 
     \b
     Examples:
@@ -111,6 +134,8 @@ def merge(given: Path, others: tuple[Path, ...], out: Path | None, as_json: bool
     if not (survey_file := survey_file_at(given)):
         raise UserError(f"{given} has no survey.toml; name the survey first, and then the other archives")
     survey = read_survey(survey_file)
+    offices = [one.resolve() for one in others if is_office_file(one)]
+    others = tuple(one for one in others if one.resolve() not in offices)
     folder = out or folder_to_merge_into(survey_file.parent, survey, others)
     for other in others:
         if not other.is_file():
@@ -118,17 +143,18 @@ def merge(given: Path, others: tuple[Path, ...], out: Path | None, as_json: bool
     with writing(folder):
         folder.mkdir(parents=True, exist_ok=True)
     with counting_bar("merging", "motes") as progress:
+        if not others:
+            begin_archive(folder / ARCHIVE, survey)
         merged = merge_archives(folder / ARCHIVE, others, survey, progress)
-    of_offices = merge_office_files(folder / ARCHIVE, others, survey)
+    of_offices = list(_merge_offices(folder / ARCHIVE, others, offices, survey_file.parent, survey))
     own = note_merge(survey_file.parent, survey, folder, others)
     with open_archive(folder / ARCHIVE) as opened:
         damage = opened.damage() or [_STILL_DAMAGED] * merged.is_still_damaged
+        if office_file_of(opened.path).exists():
+            damage = [*damage, *check_office_file(office_file_of(opened.path), None, opened).faults]
         lines = [*_merge_lines(merged, opened, survey), *damage, *_gap_lines(opened)]
         facts = merged._asdict() | merged.orders._asdict() | {"gaps": opened.gaps(), "damage": damage}
-    if of_offices:
-        lines.append(
-            f"{office_file_of(folder / ARCHIVE)}: gained {of_offices:,} readings that came by gateways"
-        )
+    lines += of_offices
     if own:
         lines.append(f"the survey's archive stays the one in {own}; if that is lost, fly with --out {folder}")
     rosters = merged.orders.rosters
@@ -137,6 +163,19 @@ def merge(given: Path, others: tuple[Path, ...], out: Path | None, as_json: bool
     print_result(facts, lines, as_json)
     if facts["needs_recovery"]:
         sys.exit(INCOMPLETE)
+
+
+def _merge_offices(
+    path: Path, others: Iterable[Path], named: list[Path], home: Path, survey: Survey
+) -> Iterator[str]:
+    """Merge the offices' files that are `named` or lie beside the `others`, and say what was found."""
+    files = list(named)
+    for other in others:
+        files += (found := office_files_beside(other, survey))
+        if not found and (home / FOLDER).is_dir():
+            yield f"no office's file lies beside {other}; if you have a backup of one, merge that too"
+    if files := [one for one in dict.fromkeys(files) if one != office_file_of(path)]:
+        yield from merge_office_files(path, files, survey)
 
 
 def _merge_lines(merged: Merged, opened: Archive, survey: Survey) -> Iterator[str]:

@@ -122,6 +122,8 @@ def run_office(
     begin_archive(setup.archive, survey)
     declared.reader(), gatekeeper.admitted()  # so that a slip in either file is told at once
     with closing(Store(setup.archive, survey)) as store:
+        if store.repair:
+            _log.error("%s. `frostline archive check` says whether any readings are lost", store.repair)
         publishers: list[Publisher] = []
 
         def wake_publishers() -> None:

@@ -21,7 +21,7 @@ _log = logging.getLogger("frostline.office")
 
 
 class NotSaved(Exception):
-    """The office's disk has failed or is full, and nothing has changed."""
+    """The office's disk has failed or is full, so the gateway must keep its upload."""
 
 
 class Service:
@@ -49,7 +49,15 @@ class Service:
         """Check and save an upload, and return how many readings are new. Raises `Refused` or `NotSaved`."""
         checked = self.office.check(gateway, raw, self._now_s())  # while others are being saved
         with self.turn:
-            return self._save(self.office.accept(checked, self._now_s()), gateway)
+            new = self._save(self.office.accept(checked, self._now_s()), gateway)
+        try:
+            self._store.settle()  # which may wait for a reader, so alarms must be free to go meanwhile
+        except sqlite3.Error as error:
+            raise self._not_saved(error, self.office.memory.at_s) from error
+        if self.disk_alarm:  # a tick may fit where no upload does
+            _log.warning("%s takes writes again", self._store.path)
+            self.disk_alarm = None
+        return new
 
     def tick(self) -> None:
         """Let time pass in the office, and save what follows. Call this every few seconds."""
@@ -82,16 +90,18 @@ class Service:
             at_s, self.office.memory = self.office.memory.at_s, copy_of(self._saved)
             if not isinstance(error, sqlite3.Error):
                 raise
-            why = f"cannot write {self._store.path}: {error}"
-            if not self.disk_alarm:
-                _log.error("DISK FULL OR FAILED: %s. The gateways keep their readings meanwhile", why)
-                self.disk_alarm = Event("office_disk_full", at_s)
-                self._on_news()
-            raise NotSaved(why) from error
+            raise self._not_saved(error, at_s) from error
         self._saved, self._saved_real_s = copy_of(self.office.memory), time.monotonic()
-        if self.disk_alarm and gateway >= 0:  # a tick may fit where no upload does
-            _log.warning("%s takes writes again", self._store.path)
-            self.disk_alarm = None
         if new or outcome.events:
             self._on_news()
         return new
+
+    def _not_saved(self, error: Exception, at_s: float) -> NotSaved:
+        why = f"cannot write {self._store.path}: {error}"
+        if not isinstance(error, sqlite3.OperationalError):
+            why += "; start the office again, which repairs it"
+        if not self.disk_alarm:
+            _log.error("DISK FULL OR FAILED: %s. The gateways keep their readings meanwhile", why)
+            self.disk_alarm = Event("office_disk_full", at_s)
+            self._on_news()
+        return NotSaved(why)

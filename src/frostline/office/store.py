@@ -1,29 +1,25 @@
 """What the office itself reads and writes in its file, whose layout is in drone/archive/office_file.py."""
 
 import sqlite3
-from collections.abc import Iterable, Sequence
-from contextlib import closing, suppress
+from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import msgspec
 
 from frostline.drone.archive import Archive, open_archive, open_for_flight, series
-from frostline.drone.archive.checking import is_signed
+from frostline.drone.archive.office_access import OfficeWriter
 from frostline.drone.archive.office_file import (
     ARRIVALS,
     Arrival,
+    OfficeHead,
     add_arrivals,
-    checked_head,
     is_sound,
+    last_number,
     office_file_of,
-    open_to_read,
-    open_to_write,
-    transaction,
 )
-from frostline.drone.archive.record import fingerprint_of
-from frostline.drone.archive.salvage import passes_sqlites_check
-from frostline.drone.archive.tables import UNREADABLE
+from frostline.drone.archive.tables import UNREADABLE, Row
 from frostline.errors import UserError
 from frostline.formats.reading import describe_reading, is_marked_urgent, stamp_s_of
 from frostline.formats.survey import HOUR_S, Survey
@@ -51,18 +47,24 @@ class Store:
     """One connection to the office's file, for one thread at a time. Writes are durable when they return."""
 
     def __init__(self, archive: Path, survey: Survey) -> None:
-        self.archive, self.path, self._survey = archive, office_file_of(archive), survey
+        self.archive, self.path = archive, office_file_of(archive)
         try:
-            self._connection = open_to_write(self.path, fingerprint_of(survey))
-        except UNREADABLE as error:
+            self._writer = OfficeWriter(self.path, survey)
+        except (OSError, *UNREADABLE) as error:
             raise UserError(
-                f"cannot use {self.path} ({error}); make room on its disk, or if it is damaged move it away"
-                " and restore a backup"
+                f"cannot use {self.path} ({error}); make room on its disk, or if it is damaged stop the"
+                " office and try again, which repairs it"
             ) from error
-        self._run, self._inode = self._connection.execute, self.path.stat().st_ino
+        self.repair = self._writer.repair  # what was done to a damaged file, if anything
+        self._connection, self._writing = self._writer.connection, self._writer.writing
+        self._run = self._connection.execute
 
     def close(self) -> None:
-        self._connection.close()
+        self._writer.close()
+
+    def settle(self) -> None:
+        """Return once a copy of the file alone would have all that was saved. Any thread may call this."""
+        self._writer.settle()
 
     def memory(self) -> Memory:
         return memory_in(self._connection)
@@ -70,7 +72,7 @@ class Store:
     def save(self, outcome: Outcome, memory: Memory, gateway: int = -1) -> int:
         """Save the readings, events and memory in one transaction. Return how many readings are new."""
         arrivals = (Arrival(*describe_reading(raw), memory.at_s, gateway) for raw in outcome.readings)
-        with transaction(self._connection):
+        with self._writing():
             new = add_arrivals(self._connection, arrivals)
             urgent = (one for one in new if is_marked_urgent(one.reading))
             events = [
@@ -80,12 +82,11 @@ class Store:
             self._connection.executemany("INSERT INTO events (record) VALUES (?)", records)
             self._run("DELETE FROM memory")
             self._run("INSERT INTO memory VALUES (?)", (msgspec.msgpack.encode(memory),))
-        if not self.path.exists() or self.path.stat().st_ino != self._inode:
-            raise sqlite3.OperationalError("it was moved or replaced, so start the office again")
         return len(new)
 
     def keep_layout(self, places: Places) -> None:
-        self._run("UPDATE head SET places = ?", (msgspec.json.encode(places),))
+        with self._writing():
+            self._run("UPDATE head SET places = ?", (msgspec.json.encode(places),))
 
     # Publishing
 
@@ -94,7 +95,7 @@ class Store:
 
         A new destination is sent every stored reading, but no earlier event.
         """
-        with transaction(self._connection):
+        with self._writing():
             self._run("UPDATE destinations SET is_used = 0")
             (last,) = self._run("SELECT coalesce(max(number), 0) FROM events").fetchone()
             query = "INSERT INTO destinations VALUES (?, ?, ?, ?, ?, 1) ON CONFLICT DO UPDATE SET is_used = 1"
@@ -105,7 +106,8 @@ class Store:
 
     def note_progress(self, done: Destination) -> None:
         query = "UPDATE destinations SET reading = ?, event = ?, trouble = ? WHERE key = ?"
-        self._run(query, (*done[2:], done.key))
+        with self._writing():
+            self._run(query, (*done[2:], done.key))
 
     def events_after(self, number: int, count: int) -> list[tuple[int, Event | None]]:
         """Up to `count` events after this number, each with its own number. A damaged event is None."""
@@ -122,13 +124,11 @@ class Store:
     def fresh_after(self, number: int, count: int) -> tuple[list[tuple[int, Arrival | None]], int]:
         """Up to `count` fresh readings after this number, and the number at which the search ended.
 
-        A reading is fresh if it was taken shortly before the newest reading arrived.
+        A reading is fresh if it was taken shortly before the office last saved its memory.
         """
-        last, came_s = self._run(
-            "SELECT number, came_s FROM readings ORDER BY number DESC LIMIT 1"
-        ).fetchone()
+        last = last_number(self._connection)
         query = f"{ARRIVALS} WHERE number > ? AND number <= ? AND at_s > ? - ? ORDER BY number LIMIT ?"
-        rows = self._run(query, (number, last, came_s, _FRESH_S, count)).fetchall()
+        rows = self._run(query, (number, last, self.memory().at_s, _FRESH_S, count)).fetchall()
         return _numbered(rows), rows[-1][-1] if len(rows) == count else last
 
     def arrival(self, mote: int, reading: str) -> Arrival | None:
@@ -156,10 +156,11 @@ class Store:
         """Mark the office's readings that finished flights have also put in the archive, so that readers can
         skip them.
         """
-        head, flights = checked_head(self.path, self._connection), archive.settled_flights()
+        head, flights = self._head(), archive.settled_flights()
         has_grown = head.flights <= flights and archive.lineage(head.flights) == head.lineage
         mark, lineage = head.mark + (not has_grown), archive.lineage(flights)
-        self._run("UPDATE head SET mark = ?, flights = ?, lineage = ?", (mark, flights, lineage))
+        with self._writing():
+            self._run("UPDATE head SET mark = ?, flights = ?, lineage = ?", (mark, flights, lineage))
         query = """
             SELECT number, reading, at_s FROM readings INDEXED BY readings_by_mark
             WHERE mote = ? AND mark < ?"""
@@ -172,38 +173,18 @@ class Store:
                 flown = {reading for reading, flight in zip(ids, by, strict=True) if flight < flights}
                 numbers = [(mark, number) for number, reading, _ in rows if reading in flown]
                 for start in range(0, len(numbers), _ROWS_AT_ONCE):  # so that no upload waits long
-                    with transaction(self._connection):
+                    with self._writing():
                         some = numbers[start : start + _ROWS_AT_ONCE]
                         self._connection.executemany("UPDATE readings SET mark = ? WHERE number = ?", some)
 
-    def add_from(self, other: Path) -> int:
-        """Add the readings of another office's file, if their signatures are right. Return how
-        many are new.
-        """
-        added = 0
-        try:
-            with closing(open_to_read(other)) as theirs:
-                if checked_head(other, theirs).fingerprint != fingerprint_of(self._survey):
-                    raise UserError(f"{other} belongs to another survey; move it away")
-                found = theirs.execute(f"{ARRIVALS} ORDER BY number")
-                while rows := found.fetchmany(_ROWS_AT_ONCE):
-                    added += self._add(
-                        [row for row in rows if is_sound(row) and is_signed(self._survey, row)]
-                    )
-        except UNREADABLE as error:
-            raise UserError(f"cannot add all of {other} to {self.path}: {error}") from error
-        return added
+    def add_copies(self, rows: Sequence[Row], file_id: int) -> int:
+        """Add sound rows of the office's file that has this id. Return how many this file lacked."""
+        with self._writing():
+            numbers = [row[-1] for row in rows] if file_id == self._head().id else None
+            return len(add_arrivals(self._connection, [Arrival._make(row[:-2]) for row in rows], numbers))
 
-    def _add(self, rows: Sequence[tuple[object, ...]]) -> int:
-        """Add these rows, and return how many are new. A sound row replaces a damaged copy in this file."""
-        arrivals = [Arrival._make(row[:-2]) for row in rows]
-        query = f"{ARRIVALS} WHERE mote = ? AND at_s = ? AND reading = ?"
-        with transaction(self._connection):
-            for one in arrivals:
-                for own in self._run(query, (one.mote, one.at_s, one.reading)).fetchall():
-                    if not is_sound(own):
-                        self._run("DELETE FROM readings WHERE number = ?", own[-1:])
-            return len(add_arrivals(self._connection, arrivals))
+    def _head(self) -> OfficeHead:
+        return OfficeHead(*self._run("SELECT * FROM head").fetchone())
 
 
 def _numbered(rows: list[Any]) -> list[tuple[int, Arrival | None]]:
@@ -218,38 +199,6 @@ def begin_archive(path: Path, survey: Survey) -> None:
             archive.declare(survey)
     with open_archive(path, survey=survey) as archive:
         archive.require_of(survey)
-
-
-def merge_office_files(archive: Path, others: Iterable[Path], survey: Survey) -> int:
-    """Add the office's readings beside other archives to those beside this one. Return how many are new."""
-    files = [
-        file for one in others if (file := office_file_of(one)).exists() and file != office_file_of(archive)
-    ]
-    if not files:
-        return 0
-    with closing(Store(archive, survey)) as store:
-        return sum(map(store.add_from, files))
-
-
-class CheckedFile(NamedTuple):
-    """What a check of all of an office's file has found."""
-
-    readings: int
-    faults: list[str]
-
-
-def check_office_file(path: Path, survey: Survey | None) -> CheckedFile:
-    """Check an office's file: its structure, each row's checksum and, given the survey, each MAC."""
-    sound = spoilt = 0
-    is_whole = not path.exists()
-    with suppress(*UNREADABLE), closing(open_to_read(path)) as connection:
-        checked_head(path, connection)
-        for row in connection.execute(ARRIVALS):
-            is_true = is_sound(row) and (not survey or is_signed(survey, row))
-            sound, spoilt = sound + is_true, spoilt + (not is_true)
-        is_whole = not spoilt and passes_sqlites_check(connection)
-    fault = f"DAMAGED: {path} has lost {f'{spoilt:,}' if spoilt else 'perhaps some'} readings; merge a backup"
-    return CheckedFile(sound, [fault] * (not is_whole))
 
 
 def memory_in(connection: sqlite3.Connection) -> Memory:

@@ -8,11 +8,11 @@ import errno
 import os
 import shutil
 import sqlite3
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 from tempfile import TemporaryDirectory, gettempdir
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 from frostline.drone.archive.building import Progress, new_archive
 from frostline.drone.archive.earlier import (
@@ -59,6 +59,8 @@ _HEADER = {
 }
 _JOURNAL_MODES = b"\2\2", b"\1\1"  # at offset 18: with a log, or without, as `VACUUM INTO` writes a copy
 
+_Found = TypeVar("_Found")
+
 
 class Images(NamedTuple):
     own: list[Path]  # any of these may be the archive. The likeliest comes first
@@ -76,9 +78,21 @@ def stamp_of(path: Path) -> tuple[tuple[int, int, int], ...]:
 
 @contextmanager
 def examining(path: Path, survey: Survey | None, progress: Progress) -> Iterator[tuple[Images, Path]]:
-    """Copy the archive, and yield its images together with a sound one.
+    """Copy the archive, and yield its images together with a sound one."""
 
-    The copies are in `TMPDIR`, or beside the archive if only that folder has room.
+    def examine(copy: Path) -> tuple[Images, Path]:
+        images = _images(copy, copy.parent)
+        return images, _sound_image(path, images, copy.parent, survey, progress)
+
+    with copied(path, examine) as found:
+        yield found
+
+
+@contextmanager
+def copied(path: Path, examine: Callable[[Path], _Found]) -> Iterator[_Found]:
+    """Copy an SQLite file and its log into a scratch folder, and yield what `examine` makes of the copy.
+
+    The folder is in `TMPDIR`, or beside the file if only that place has room.
     """
     log_bytes = size_of(beside(path, LOG))
     needed_bytes = (3 if log_bytes else 2) * (size_of(path) + log_bytes)  # enough to mend it
@@ -91,14 +105,13 @@ def examining(path: Path, survey: Survey | None, progress: Progress) -> Iterator
     with ExitStack() as stack:
         try:
             folder = Path(stack.enter_context(TemporaryDirectory(prefix=".frostline-", dir=place)))
-            images = _images(_copy(path, folder), folder)
-            sound = _sound_image(path, images, folder, survey, progress)
+            found = examine(_copy(path, folder))
         except (OSError, sqlite3.OperationalError) as error:
             raise UserError(
                 f"cannot check a copy of {path} in {place} ({error}); if that is full, set TMPDIR to a folder"
                 f" with {needed_bytes:,} bytes free"
             ) from error
-        yield images, sound
+        yield found
 
 
 def is_blank(path: Path, log: Path) -> bool:

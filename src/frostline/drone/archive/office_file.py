@@ -6,42 +6,43 @@ joins the two files for readers.
 
 Most of its readings come again by a flight. The office *marks* those, so that readers need not compare them
 again. Marks are only an index: they count while the archive has the flights against which they were made.
+
+Readings are numbered from 1 in the order of arrival. One that damage has taken keeps its number, as a *lost
+row* with no payload, until it comes again. This module has the layout, office_access.py opens the file, and
+office_repair.py checks and repairs it.
 """
 
-import os
 import secrets
 import sqlite3
-from collections.abc import Iterable, Iterator
-from contextlib import closing, contextmanager
+from collections.abc import Iterable
+from contextlib import closing
 from pathlib import Path
 from typing import NamedTuple
 
-from frostline.atomic_write import sync
-from frostline.drone.archive.tables import Row, checksum
-from frostline.errors import UserError
-from frostline.formats.version import NewerFormat
+from frostline.drone.archive.tables import PAGE_BYTES, Row, checksum
 
 FORMAT = 1  # SQLite's `user_version`
-_APPLICATION_ID = 0x46524F46  # "FROF"
-_WAITS_S = 60  # for another writer
-_CACHE_KIB = 256 << 10  # of a reader. Rows lie in the order of arrival, and are read mote by mote
-_SCHEMA = f"""
-BEGIN;
-CREATE TABLE head (fingerprint BLOB, id INT, places BLOB, mark INT, flights INT, lineage INT);
-CREATE TABLE readings (
+APPLICATION_ID = 0x46524F46  # "FROF"
+NOBODY = -1  # the mote of a lost row of which only the number is known
+FIRST_TABLES = (
+    "TABLE head (fingerprint BLOB, id INT, places BLOB, mark INT, flights INT, lineage INT)",
+    """TABLE readings (
     number INTEGER PRIMARY KEY, reading TEXT, mote INT, at_s REAL, payload BLOB, came_s REAL, gateway INT,
     checksum INT, mark INT DEFAULT 0
-);
-CREATE UNIQUE INDEX reading_once ON readings (mote, at_s, reading);
-CREATE INDEX readings_by_mark ON readings (mote, mark, at_s);
-CREATE TABLE events (number INTEGER PRIMARY KEY, record BLOB);
-CREATE TABLE memory (record BLOB);
-CREATE TABLE destinations (
+)""",
+    "UNIQUE INDEX reading_once ON readings (mote, at_s, reading)",
+    "INDEX readings_by_mark ON readings (mote, mark, at_s)",
+    "TABLE events (number INTEGER PRIMARY KEY, record BLOB)",
+    "TABLE memory (record BLOB)",
+    """TABLE destinations (
     key TEXT PRIMARY KEY, name TEXT, reading INT, event INT, trouble TEXT, is_used INT
-);
-PRAGMA application_id = {_APPLICATION_ID};
-PRAGMA user_version = {FORMAT};
-"""
+)""",
+)
+# Release 0.6.0 made no such tables. The first writer adds them.
+LATER_TABLES = (
+    "TABLE extent (last INT, checksum INT)",
+    "TABLE set_aside (key TEXT, is_event INT, number INT, why TEXT, UNIQUE (key, is_event, number))",
+)
 
 
 class OfficeHead(NamedTuple):
@@ -79,70 +80,76 @@ def is_sound(row: Row) -> bool:
     return bool(checksum("readings", row[:-2]) == row[-2])
 
 
-def open_to_write(path: Path, fingerprint: bytes) -> sqlite3.Connection:
-    """Open the office's file, or make it if there is none. Each commit is on the disk when it returns."""
-    if not path.exists():
-        _make(path, fingerprint)
-    connection = sqlite3.connect(path, _WAITS_S, isolation_level=None, check_same_thread=False)
-    try:
-        if checked_head(path, connection).fingerprint != fingerprint:
-            raise UserError(f"{path} belongs to another survey; move it away")
-        connection.executescript("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL")
-    except BaseException:
-        connection.close()
-        raise
-    return connection
+def is_lost(row: Row) -> bool:
+    """Whether a row that `ARRIVALS` selects only keeps the place of a reading that damage has taken."""
+    return row[3] is None and row[-2] is None
 
 
-def open_to_read(path: Path) -> sqlite3.Connection:
-    """Open the office's file as a snapshot of one instant.
-
-    The file may be on a read-only card, if it has no write-ahead log.
-    """
-    is_live = os.access(path.parent, os.W_OK) or path.with_name(f"{path.name}-wal").exists()
-    how = "mode=ro" if is_live else "immutable=1"
-    connection = sqlite3.connect(f"{path.absolute().as_uri()}?{how}", _WAITS_S, uri=True)
-    connection.execute(f"PRAGMA cache_size = -{_CACHE_KIB}")
-    connection.execute("BEGIN")
-    return connection
+def new_head(fingerprint: bytes) -> OfficeHead:
+    return OfficeHead(fingerprint, secrets.randbits(62), b"", 1, 0, 0)
 
 
-def checked_head(path: Path, connection: sqlite3.Connection) -> OfficeHead:
-    (application,), (found,) = (
-        connection.execute(f"PRAGMA {one}").fetchone() for one in ("application_id", "user_version")
-    )
-    if application == _APPLICATION_ID and found > FORMAT:
-        raise NewerFormat(str(path), found, FORMAT)
-    if application != _APPLICATION_ID or not (row := connection.execute("SELECT * FROM head").fetchone()):
-        raise sqlite3.DatabaseError("it is no file of an office")
-    return OfficeHead(*row)
-
-
-@contextmanager
-def transaction(connection: sqlite3.Connection) -> Iterator[None]:
-    connection.execute("BEGIN IMMEDIATE")
-    with connection:
-        yield
-
-
-def add_arrivals(connection: sqlite3.Connection, arrivals: Iterable[Arrival]) -> list[Arrival]:
-    """Insert the readings, and return those that are new. The caller must have begun a transaction."""
-    query = f"INSERT OR IGNORE INTO readings ({', '.join(Arrival._fields)}, checksum) VALUES (?,?,?,?,?,?,?)"
-    rows = (one._replace(came_s=float(one.came_s) + 0.0) for one in arrivals)  # as SQLite will give it back
-    return [one for one in rows if connection.execute(query, (*one, checksum("readings", one))).rowcount]
-
-
-def _make(path: Path, fingerprint: bytes) -> None:
-    draft = path.with_name(f"{path.name}.part")
-    draft.unlink(missing_ok=True)
-    if (log := path.with_name(f"{path.name}-wal")).exists():  # of a file that was moved away without it
-        log.replace(log.with_name(f"{log.name}.stray-{secrets.token_hex(4)}"))
-    with closing(sqlite3.connect(draft, isolation_level=None)) as connection:
-        connection.executescript(f"PRAGMA journal_mode = OFF; {_SCHEMA}")
-        connection.execute(
-            "INSERT INTO head VALUES (?, ?, x'', 1, 0, 0)", (fingerprint, secrets.randbits(62))
+def make(path: Path, head: OfficeHead) -> None:
+    """Make an office's file that has no readings. The caller must sync it."""
+    tables = "".join(f"CREATE {one};" for one in (*FIRST_TABLES, *LATER_TABLES))
+    with closing(sqlite3.connect(path, isolation_level=None)) as connection:
+        connection.executescript(
+            f"PRAGMA page_size = {PAGE_BYTES}; PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; {tables}"
+            f" PRAGMA application_id = {APPLICATION_ID}; PRAGMA user_version = {FORMAT}"
         )
-        connection.commit()
-    sync(draft)
-    draft.replace(path)
-    sync(path.parent)
+        connection.execute("INSERT INTO head VALUES (?, ?, ?, ?, ?, ?)", head)
+        note_extent(connection)
+
+
+def add_later_tables(connection: sqlite3.Connection, are_temporary: bool) -> None:
+    found = {name for (name,) in connection.execute("SELECT name FROM sqlite_master")}
+    for one in LATER_TABLES:
+        if one.split()[1] not in found:
+            connection.execute(f"CREATE {'TEMP ' * are_temporary}{one}")
+
+
+def last_number(connection: sqlite3.Connection) -> int:
+    return int(connection.execute("SELECT coalesce(max(number), 0) FROM readings").fetchone()[0])
+
+
+def extent_row(last: int) -> Row:
+    """The one row of `extent`, by which the loss of the newest rows is noticed."""
+    return last, checksum("readings", [FORMAT, last])
+
+
+def note_extent(connection: sqlite3.Connection) -> None:
+    connection.execute("DELETE FROM extent")
+    connection.execute("INSERT INTO extent VALUES (?, ?)", extent_row(last_number(connection)))
+
+
+def add_arrivals(
+    connection: sqlite3.Connection, arrivals: Iterable[Arrival], numbers: Iterable[int] | None = None
+) -> list[Arrival]:
+    """Add the readings, and return those of which the file had no sound row. Call it in a transaction.
+
+    A reading whose row is damaged or lost takes that row's place. `numbers` are those that the readings have
+    in another copy of this same file, and find their places even if the lost rows do not name them.
+    """
+    new, columns, known = [], f"({', '.join(Arrival._fields)}, checksum)", iter(numbers or ())
+    named = "SELECT number FROM readings WHERE mote = ? AND at_s = ? AND reading = ?"
+    nameless = f"FROM readings WHERE number = ? AND mote = {NOBODY}"
+    for one in arrivals:
+        own = connection.execute(f"{ARRIVALS} WHERE number = ({named})", (*one[1:3], one.reading)).fetchone()
+        place = own and own[-1:]
+        if number := next(known, None):
+            if own:
+                connection.execute(f"DELETE {nameless}", (number,))
+            else:
+                place = connection.execute(f"SELECT number {nameless}", (number,)).fetchone()
+        if own and own[0] == one.reading and is_sound(own):
+            continue
+        new.append(one := one._replace(came_s=float(one.came_s) + 0.0))  # as SQLite will give it back
+        values = *one, checksum("readings", one)
+        if place:
+            query = f"UPDATE readings SET {columns} = (?,?,?,?,?,?,?) WHERE number = ?"
+            connection.execute(query, (*values, *place))
+        else:
+            connection.execute(f"INSERT INTO readings {columns} VALUES (?,?,?,?,?,?,?)", values)
+    if new:
+        note_extent(connection)
+    return new

@@ -5,33 +5,77 @@ follows no tree: it takes whatever looks like a row, of any table. The caller mu
 """
 
 import struct
-from collections.abc import Iterator
+from collections.abc import Container, Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, BinaryIO
 
-from frostline.drone.archive.tables import PAGE_BYTES, Row
-
+PAGE_BYTES = 4096  # of every SQLite file that Frostline makes
 _TABLE_LEAF = 0x0D
+_INDEX_LEAF = 0x0A
+_INDEX_BRANCH = 0x02
 _LOCAL_MAX = PAGE_BYTES - 35  # of a record's bytes in its own page
 _LOCAL_MIN = (PAGE_BYTES - 12) * 32 // 255 - 23
 _OVERFLOW_BYTES = PAGE_BYTES - 4
 _INTEGER_BYTES = {1: 1, 2: 2, 3: 3, 4: 4, 5: 6, 6: 8}  # by serial type
 _FLOAT = 7
+_NONSENSE = IndexError, ValueError, OverflowError, struct.error
 _CONSTANTS = {0: None, 8: 0, 9: 1}
+
+Row = tuple[Any, ...]
 
 
 def rows_in(path: Path) -> Iterator[tuple[int, Row]]:
     """Each with the number of its page, from 1."""
+    return ((page, row) for page, _, row in cells_in(path, [_TABLE_LEAF]))
+
+
+def cells_in(
+    path: Path,
+    kinds: Container[int] = (_TABLE_LEAF, _INDEX_LEAF, _INDEX_BRANCH),
+    only: Iterable[int] | None = None,
+) -> Iterator[tuple[int, int | None, Row]]:
+    """The rows of tables and the short entries of indexes, from all pages or `only` these.
+
+    Each comes after the number of its page and its rowid, which is None for an entry of an index.
+    """
     pages = -(-path.stat().st_size // PAGE_BYTES)
     with path.open("rb") as file:
-        for number in range(2, pages + 1):  # the first has the schema
+        for number in range(2, pages + 1) if only is None else only:  # the first has the schema
             page = _page(file, number)
-            if page[0] == _TABLE_LEAF:
+            if page and page[0] in kinds:
+                child = 4 * (page[0] == _INDEX_BRANCH)  # bytes of a page number, in the head and each cell
                 for place in range(min(int.from_bytes(page[3:5]), PAGE_BYTES // 2)):
-                    with suppress(IndexError, ValueError, OverflowError, struct.error):
-                        at = int.from_bytes(page[8 + 2 * place : 10 + 2 * place])
-                        yield number, _values(_record(file, pages, page, at))
+                    pointer = 8 + child + 2 * place
+                    at = int.from_bytes(page[pointer : pointer + 2]) + child
+                    with suppress(*_NONSENSE):
+                        if page[0] == _TABLE_LEAF:
+                            yield number, *_row(file, pages, page, at)
+                        else:
+                            size, at = _varint(page, at)
+                            yield number, None, _values(page[at : at + size])
+
+
+def hidden_rows_in(path: Path) -> Iterator[tuple[int, Row]]:
+    """What look like rows on pages whose own kind or count of rows denies them, each after its rowid.
+
+    Damage to those few bytes would otherwise cost the whole page. Most are nonsense, or have been deleted.
+    """
+    pages = -(-path.stat().st_size // PAGE_BYTES)
+    with path.open("rb") as file:
+        for number in range(2, pages + 1):
+            if (page := _page(file, number))[0] not in (_INDEX_LEAF, _INDEX_BRANCH):
+                pointer = 8 + 2 * int.from_bytes(page[3:5]) * (page[0] == _TABLE_LEAF)
+                while pointer < (at := int.from_bytes(page[pointer : pointer + 2])) < PAGE_BYTES:
+                    pointer += 2
+                    with suppress(*_NONSENSE):
+                        yield _row(file, pages, page, at)
+
+
+def _row(file: BinaryIO, pages: int, page: bytes, at: int) -> tuple[int, Row]:
+    size, at = _varint(page, at)
+    rowid, at = _varint(page, at)
+    return rowid, _values(_record(file, pages, page, at, size))
 
 
 def _page(file: BinaryIO, number: int) -> bytes:
@@ -39,9 +83,7 @@ def _page(file: BinaryIO, number: int) -> bytes:
     return file.read(PAGE_BYTES)
 
 
-def _record(file: BinaryIO, pages: int, page: bytes, at: int) -> bytes:
-    size, at = _varint(page, at)
-    _, at = _varint(page, at)
+def _record(file: BinaryIO, pages: int, page: bytes, at: int, size: int) -> bytes:
     if size <= _LOCAL_MAX:
         return page[at : at + size]
     local = _LOCAL_MIN + (size - _LOCAL_MIN) % _OVERFLOW_BYTES

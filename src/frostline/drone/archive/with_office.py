@@ -8,7 +8,6 @@ Verdicts rest on the flights alone. A source's account is as of the last flight:
 readings up to then, and says nothing of the later ones, whose gaps may merely be on their way.
 """
 
-import sqlite3
 from bisect import bisect_left
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
@@ -21,18 +20,12 @@ import msgspec
 
 from frostline.drone.archive import series
 from frostline.drone.archive.file import open_archive
-from frostline.drone.archive.office_file import (
-    ARRIVALS,
-    OfficeHead,
-    checked_head,
-    is_sound,
-    office_file_of,
-    open_to_read,
-)
+from frostline.drone.archive.office_access import OfficeReader
+from frostline.drone.archive.office_file import is_lost, office_file_of
 from frostline.drone.archive.record import remembered
 from frostline.drone.archive.rows import HourVerdict, MoteRow, Readings
 from frostline.drone.archive.summaries import Basis, Summary
-from frostline.drone.archive.tables import UNREADABLE, Row, checksum
+from frostline.drone.archive.tables import Row, checksum
 from frostline.drone.archive.true_times import VISIT_S_MAX
 from frostline.drone.archive.updates import Archive
 from frostline.drone.decode import HourSummary
@@ -62,26 +55,20 @@ def open_with_office(path: Path, survey: Survey | None = None) -> Iterator[Archi
         if not (file := office_file_of(path)).exists():
             yield flown
             return
-        try:
-            office = stack.enter_context(closing(open_to_read(file)))
-            head = checked_head(file, office)
-        except UNREADABLE as error:
-            raise UserError(
-                f"{file} cannot be read ({error}); restore a backup of it, or move it away to go on with"
-                " what the flights have brought"
-            ) from error
-        if flown.tables.run("SELECT 1 FROM survey WHERE fingerprint != ?", (head.fingerprint,)).fetchone():
+        own = flown.tables.run("SELECT fingerprint FROM survey").fetchone()
+        office = stack.enter_context(closing(OfficeReader(file, survey)))
+        if own and office.head.fingerprint not in (own[0], b""):  # it is empty if damage has taken it
             raise UserError(f"{file} is of another survey than {path.name}; move it away")
-        yield WithOffice(flown, office, head)
+        yield WithOffice(flown, office)
 
 
 class WithOffice(Archive):
     """An archive and the office's file, for reading only. `flown` is the archive alone."""
 
-    def __init__(self, flown: Archive, office: sqlite3.Connection, head: OfficeHead) -> None:
+    def __init__(self, flown: Archive, office: OfficeReader) -> None:
         super().__init__(flown.path, flown.tables)
-        self.flown, self.office, self._head = flown, office, head
-        self._unreadable: set[object] = set()  # the rows and the queries that have met damage
+        self.flown, self.office, self._head = flown, office, office.head
+        self._unreadable: set[int] = set()  # the numbers of damaged rows that no flight has made good
 
     # What only the flights can say
 
@@ -161,18 +148,16 @@ class WithOffice(Archive):
 
     def unflown_rows(self, mote: int, from_s: float = -inf, until_s: float = inf) -> list[Row]:
         """The office's sound rows with these stamps that the archive lacks."""
-        where = "INDEXED BY readings_by_mark WHERE mote = ? AND mark < ? AND at_s BETWEEN ? AND ?"
         mark = self._sure_mark()
-        found = self._ask_office(f"{ARRIVALS} {where}", mote, mark, from_s, until_s)
-        if len(rows := list(filter(is_sound, found))) < len(found):
-            self._unreadable.update(row[-1] for row in found if not is_sound(row))
-        if not rows or not self.tables.total("readings", mote):  # a source keeps some of its readings loose
-            return rows
-        stamps_s = [row[2] for row in rows]
-        flown = set(series.columns_of(self.tables, "readings", mote, min(stamps_s), max(stamps_s))[0])
-        if mark != self._sure_mark():  # so the archive has just proved damaged
-            return self.unflown_rows(mote, from_s, until_s)
-        return [row for row in rows if row[0] not in flown]
+        found = self.office.unmarked(mote, mark, from_s, until_s)
+        if found and self.tables.total("readings", mote):  # a source keeps some of its readings loose
+            stamps_s = [row[2] for row in found]
+            flown = set(series.columns_of(self.tables, "readings", mote, min(stamps_s), max(stamps_s))[0])
+            if mark != self._sure_mark():  # so the archive has just proved damaged
+                return self.unflown_rows(mote, from_s, until_s)
+            found = [row for row in found if row[0] not in flown]
+        self._unreadable.update(row[-1] for row in found if is_lost(row))
+        return [row for row in found if not is_lost(row)]
 
     @remembered()
     def _sure_mark(self) -> int:
@@ -183,13 +168,6 @@ class WithOffice(Archive):
         is_index_true = head.flights <= len(self.flights()) and self.lineage(head.flights) == head.lineage
         return head.mark + (not is_index_true)
 
-    def _ask_office(self, query: str, *values: object) -> list[Row]:
-        try:
-            return self.office.execute(query, values).fetchall()
-        except UNREADABLE:
-            self._unreadable.add((query, values[:1]))
-            return []
-
     # What they add up to
 
     def summaries(self) -> dict[int, Summary]:
@@ -199,20 +177,12 @@ class WithOffice(Archive):
     def _added(self) -> tuple[dict[int, Summary], Counter[int], dict[int, int]]:
         """The summaries with the office's readings, the count of those by hour, and a digest by mote."""
         summaries, hours, digests = dict(self.flown.summaries()), Counter[int](), {}
-        for mote in self._office_sources():
+        for mote in self.office.contents().sources:
             if (added := self.added_to(mote)).reading:
                 summaries[mote] = self._summary_with(mote, summaries.get(mote, Summary()), added)
                 hours.update(int(at_s // HOUR_S) for at_s in added.at_s)
                 digests[mote] = checksum("summaries", [added.reading, added.at_s, added.between_s])
         return summaries, hours, digests
-
-    def _office_sources(self) -> Iterator[int]:
-        mote = -1
-        while found := self._ask_office("SELECT mote FROM readings WHERE mote > ? ORDER BY 1 LIMIT 1", mote):
-            if not isinstance(mote := found[0][0], int):
-                self._unreadable.add("sources")
-                return
-            yield mote
 
     def _summary_with(self, mote: int, flown: Summary, added: Readings) -> Summary:
         landings_s, are_earlier = self.landings_s(), _are_earlier(added, flown, len(self.flights()))
@@ -242,8 +212,8 @@ class WithOffice(Archive):
         flown, added = self.flown.every_hour(), self._added()[1]
         verdicts: list[Verdict] = [one.verdict for one in flown]
         # A clock that runs ahead stamps hours that have yet to begin.
-        came_s = self._ask_office("SELECT came_s FROM readings ORDER BY number DESC LIMIT 1")
-        last = max((hour for hour in added if came_s and hour * HOUR_S <= came_s[0][0]), default=-1)
+        came_s = self.office.contents().latest_came_s
+        last = max((hour for hour in added if hour * HOUR_S <= came_s), default=-1)
         while len(verdicts) <= last:
             verdicts.append("unconfirmed")
         counts = self.flown.counts_by_hour()
@@ -267,15 +237,13 @@ class WithOffice(Archive):
         return checksum("hours", [self.flown.version_before(until_s, motes), added])
 
     def office_extent(self) -> tuple[int, ...]:
-        last = self._ask_office("SELECT number, checksum FROM readings ORDER BY number DESC LIMIT 1")
-        return (self._head.id, *last[0]) if last else ()
+        return self.office.extent_at(self.office.last)
 
     def has_office_extent(self, extent: Sequence[int]) -> bool:
         if not extent:
             return True
         self.summaries()
-        last = self._ask_office("SELECT number, checksum FROM readings WHERE number = ?", extent[1])
-        return not self._unreadable and bool(last) and (self._head.id, *last[0]) == tuple(extent)
+        return not self._unreadable and self.office.extent_at(extent[1]) == tuple(extent)
 
 
 def _are_earlier(added: Readings, flown: Summary, flights: int) -> list[bool]:
