@@ -30,9 +30,12 @@ class ClockSetting:
         self._kept: int | None = None  # what the file says
         try:
             self._kept = _parse(path.read_bytes())
-            store.clock.correction_s, store.clock.is_in_doubt = parse_setting(self._kept)
-            if store.saved_setting == pack_setting(store.clock.correction_s, True):
-                store.clock.is_in_doubt = True  # which may have come after the file
+            clock, (correction_s, is_in_doubt, has_stepped) = store.clock, parse_setting(self._kept)
+            saved = parse_setting(store.saved_setting or 0)
+            is_same = saved[0] == correction_s  # and then the flash's doubts may have come after the file
+            clock.correction_s = correction_s
+            clock.is_in_doubt = is_in_doubt or (is_same and saved[1])
+            clock.has_stepped = has_stepped or (is_same and saved[2])
         except FileNotFoundError:
             self._is_flash_in_doubt = False
         except (OSError, ValueError) as error:
@@ -72,13 +75,13 @@ class ClockSetting:
 
 
 def _line(setting: int) -> bytes:
-    correction_s, is_in_doubt = parse_setting(setting)
-    word = b"%d%s" % (correction_s, b"?" * is_in_doubt)
+    correction_s, is_in_doubt, has_stepped = parse_setting(setting)
+    word = b"%d%s%s" % (correction_s, b"?" * is_in_doubt, b"!" * has_stepped)
     return b"%s %08x\n" % (word, crc32(word))
 
 
 def _parse(text: bytes) -> int:
-    for digits, doubt, checksum in re.findall(rb"(-?\d+)(\??) ([0-9a-f]{8})", text):
-        if crc32(digits + doubt) == int(checksum, 16):
-            return pack_setting(int(digits), bool(doubt))
+    for digits, doubt, step, checksum in re.findall(rb"(-?\d+)(\??)(!?) ([0-9a-f]{8})", text):
+        if crc32(digits + doubt + step) == int(checksum, 16):
+            return pack_setting(int(digits), bool(doubt), bool(step))
     raise ValueError("it is damaged")

@@ -206,16 +206,21 @@ class Daemon:
         self._lead = ClockLead(self._mote.state, lambda: uptime_s() * settings.clock.speed)
         self._mote.radio.answer_ms = int(min(_ANSWER_REAL_MS * settings.clock.speed, _ANSWER_MS_MAX))
         self._setting = ClockSetting(folder.clock_setting, self._mote.state)
+        self._pace = Pace(settings.clock.speed, has_own_crystal=sleeps)
+        self._pace.read(coprocessor.reckoned_s if coprocessor else settings.clock.now_s)  # its baseline
         self._outages = OutageWatch(folder.system_clock, settings.clock, self._mote.clock)
         has_run_before = bool(self._mote.state.owner and self._mote.state.owner.life)
         has_system_time = not coprocessor or coprocessor.has_system_time
         if self._has_lost_time() or (has_system_time and self._outages.may_have_slipped(has_run_before)):
             self._mote.doubt_clock()
-            self._setting.note()
+        # Until a visit has set the clock, a step may have put it right, and so shows earlier readings wrong.
+        is_unset = not self._mote.clock.visited_s and bool(self._mote.state.store.readings.newest)
+        if has_system_time and is_unset and self._outages.way_stepped():
+            self._mote.doubt_clock(has_stepped=True)
+        self._setting.note()
         binding.attach(self._mote.state)
         self._mote.attach_board(self._binding.answer_drone)
         self._keys = KeyWatch(self._mote.radio.neighbours.table, sleeps)
-        self._pace = Pace(settings.clock.speed, has_own_crystal=sleeps)
         self._standstill = None if sleeps else Standstill(settings.clock)
         if coprocessor:
             coprocessor.attach(self._host, self._take_frame, self._setting.note)
@@ -303,6 +308,8 @@ class Daemon:
         if self._flash.is_whole_again():
             _log.warning("all of the flash works again, so the daemon starts anew")
             os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
+        if self._standstill:  # a co-processor's clock is read afresh only when it is needed
+            self._checked_s(self._clock.now_s)
         # The clock was set back, and the mote's deadline would otherwise be that much later.
         if (clock_s := self._clock.now_s()) < mote.clock.hardware_s - 1:
             mote.handle_timer(clock_s)
@@ -329,8 +336,8 @@ class Daemon:
         if self._keeps_pace and not is_steady:
             self._mote.source.stamps.end_run()
             if self._pace.has_stepped():
-                self._mote.clock.has_stepped = True
-                self._mote.doubt_clock()
+                self._mote.doubt_clock(has_stepped=True)
+                self._setting.note()
         return clock_s
 
     def _take_frame(self, sender: int, frame: bytes) -> None:

@@ -32,15 +32,22 @@ class OutageWatch:
         self._visited_s: int | None = None  # at the last note
 
     def may_have_slipped(self, has_run_before: bool) -> bool:
+        if (way := self.way_stepped()) is None:
+            return (has_run_before or bool(jotted(self._path))) and not _has_battery()
+        # Before any visit, a step forward is how a clock is set. After one it spoils the correction.
+        return way < 0 or (way > 0 and bool(self._clock.visited_s))
+
+    def way_stepped(self) -> int | None:
+        """1 if the clock has stepped forward since the last note, -1 if back, and else 0.
+
+        It is None if the system may have rebooted since.
+        """
         match jotted(self._path):
             case [boot, noted_s, least_ms, most_ms] if boot == _boot_id() and noted_s <= uptime_s():
                 least_now_ms, most_now_ms = _started_ms()
-                # Before any visit, a step forward is how a clock is set. After one it spoils the correction.
-                has_gained = bool(self._clock.visited_s) and least_now_ms > most_ms + self._step_ms_max
-                return has_gained or most_now_ms < least_ms - self._step_ms_max
-            case [] if not has_run_before:
-                return False
-        return not _has_battery()
+                has_gained = least_now_ms > most_ms + self._step_ms_max
+                return int(has_gained) - (most_now_ms < least_ms - self._step_ms_max)
+        return None
 
     def note(self) -> None:
         """Call it after the boot, and after each visit."""

@@ -9,6 +9,7 @@ from frostline.formats.packing import Codec
 LOST_ROSTER = 1 << 16  # as a version: the mote may have held any, so it is above them all
 _SIGNED_MAX = (1 << 47) - 1
 _SETTING_IN_DOUBT = 1 << 48
+SETTING_STEPPED = 1 << 49  # which is too high for a packed integer, so it is saved apart
 
 
 @named("fields", tuple)
@@ -46,12 +47,14 @@ def to_unsigned(value: int) -> int:
     return 2 * value if value >= 0 else -2 * value - 1
 
 
-def pack_setting(correction_s: int, is_in_doubt: bool) -> int:
-    return to_unsigned(correction_s) + is_in_doubt * _SETTING_IN_DOUBT
+def pack_setting(correction_s: int, is_in_doubt: bool, has_stepped: bool = False) -> int:
+    return to_unsigned(correction_s) + is_in_doubt * _SETTING_IN_DOUBT + has_stepped * SETTING_STEPPED
 
 
-def parse_setting(setting: int) -> tuple[int, bool]:
-    return to_signed(setting % _SETTING_IN_DOUBT), setting >= _SETTING_IN_DOUBT
+def parse_setting(setting: int) -> tuple[int, bool, bool]:
+    """A clock's correction, whether it is in doubt, and whether it has stepped since it was set."""
+    correction_s = to_signed(setting % _SETTING_IN_DOUBT)
+    return correction_s, bool(setting & _SETTING_IN_DOUBT), bool(setting & SETTING_STEPPED)
 
 
 def to_signed(value: int) -> int:

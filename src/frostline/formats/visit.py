@@ -271,6 +271,13 @@ class JointRequest(NamedTuple):
     requests: bytes
 
 
+@named("unused")
+class BootRequest(NamedTuple):
+    """Asks for the mote's `BootReport`. It is sent only to a mote that has the mark `TELLS_OF_BOOT`."""
+
+    unused: int = 0
+
+
 def wrap_key(own_key: bytes, epoch: int, key: bytes) -> bytes:
     """Encrypt a mesh key for one mote, or decrypt it. `epoch` is the key's version.
 
@@ -300,6 +307,7 @@ Request = Union[
     ErasedRequest,
     ErasedNotice,
     OwnIndexRequest,
+    BootRequest,
 ]
 
 
@@ -335,6 +343,7 @@ HAS_STEPPED = 128  # since it was last set, its clock has surely gone wrong, tho
 WAS_OVERLOADED = 256  # within the window, its mesh was offered more readings than it could seal in time
 IS_RESIZED = 512  # it has a `Sizing` on its flash
 HAS_ERASED = 1_024  # held readings, which have neither sealed nor been named in an `ErasedNotice`
+TELLS_OF_BOOT = 2_048  # it answers a `BootRequest`, as release 0.6.0 does not
 
 
 @named("roster_version pending visited_s run_salt run_readings run_stamp_s marks next_salt visit_name", bytes)
@@ -376,7 +385,18 @@ class KeyReport(NamedTuple):
     roster_digest: bytes = b""  # since a backup of the drone's record can give a version a second meaning
 
 
-VisitReply = Union[OpenReply, FreshnessReport, Data, KeyReport]
+@named("first_number up_s ran_s setting righted_s")
+class BootReport(NamedTuple):
+    """A mote's report of its present boot, and of its clock as this visit found it."""
+
+    first_number: int  # of this boot's readings. All from it to the next have been accepted
+    up_s: int  # since the boot, at the least
+    ran_s: int  # since the first boot on this flash, at the least
+    setting: int  # its clock's correction, and whether that is in doubt (formats/records.py)
+    righted_s: int  # the earliest true time of the last visit that found its clock wrong, or 0
+
+
+VisitReply = Union[OpenReply, FreshnessReport, Data, KeyReport, BootReport]
 
 REQUESTS: Codec[Request] = Codec(get_args(Request))
 REPLIES: Codec[VisitReply] = Codec(get_args(VisitReply))

@@ -240,9 +240,13 @@ class Mote:
     def submit_urgent_reading(self, payload: bytes, clock_s: float) -> str:
         return self.submit_reading(payload, clock_s, is_urgent=True)
 
-    def doubt_clock(self) -> None:
-        """Mark readings as in doubt until the drone sets the clock, which the host may have set wrong."""
+    def doubt_clock(self, has_stepped: bool = False) -> None:
+        """Mark readings as in doubt until the drone sets the clock, which the host may have set wrong.
+
+        If the clock `has_stepped`, it may have been wrong before instead, so the drone is told of the step.
+        """
         self.clock.is_in_doubt = True
+        self.clock.has_stepped |= has_stepped
         self.source.stamps.end_run()
         succeeds(self.state.save_setting, tries=1)  # or else a heartbeat does
 
@@ -287,13 +291,15 @@ class Mote:
         if self.source.late.has_untold:
             self.source.begin_call()
         self._layer.read_clock(clock_s)
-        gap_s = self.clock.gap_s
+        gap_s, had_stepped = self.clock.gap_s, self.clock.has_stepped
         before_s = self.clock.monotonic_s
         if self.clock.advance(clock_s):
             if is_jump or (before_s < self._unsteady_until_s and clock_s > self.wake_at_s + STEP_S):
                 self.clock.slipped_s += self.clock.monotonic_s - before_s  # or each would end a round's waits
             return True
         self.telemetry.report(ClockGap(round(self.clock.gap_s - gap_s)))
+        if self.clock.has_stepped and not had_stepped:
+            succeeds(self.state.save_state, tries=1)  # or else a heartbeat does
         self._allow_for_set_back(may_be_repeated=before_s < self._unsteady_until_s)
         self.rounds.on_clock_gap()
         self._refill.start(_REFILL_AFTER_S)

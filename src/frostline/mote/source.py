@@ -58,7 +58,7 @@ class Source:
     def __init__(self, config: MoteConfig, state: State, rng: Random, telemetry: Telemetry) -> None:
         self.notices: list[ReadingEvent] = []
         self.held = HeldReadings(state.store, state.pages, self._mark, self._tell_of_erased, self._is_true)
-        self.next_number = self._draw_number(rng)
+        self.first_number = self.next_number = self._draw_number(rng)
         self.stamps = Stamper(state.clock, config.window_s)
         self.resize(config)
         self._state = state

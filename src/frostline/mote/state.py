@@ -15,6 +15,7 @@ from frostline.formats.packing import pack_integers, unpack_integers
 from frostline.formats.records import (
     LOST_ROSTER,
     RECORDS,
+    SETTING_STEPPED,
     HintRecord,
     KeyRecord,
     OwnerRecord,
@@ -37,6 +38,7 @@ _AHEAD_S_MAX = 24 * HOUR_S  # a reading that seems further ahead is old, since i
 _LOST_S_MAX = 22 * 24 * HOUR_S  # likewise, where the state is lost: half of the wrap
 _UNSAVED_SHARE = 8  # of a boot's time so far, which a power cut may take from every age
 _IDS_BYTES = 7  # as many as a request can give
+_TIME_BYTES = 4
 _STATE_FIELDS = 8  # before the budget's
 _FIRST_KEYS = KeyRecord(0, 0, b"")  # the key of the mote's settings
 _NO_STATE = (0,) * _STATE_FIELDS
@@ -71,9 +73,10 @@ class State:
         is_untouched = not (fields or store.has_data or saved.is_damaged)
         self.is_first_boot = is_untouched and bool(saved.get(registers.DEPLOYED)) and not config.is_added
         self.has_stale_state = saved.may_be_stale(registers.STATE)  # a newer one may have been lost
-        monotonic_s, then_s, setting, version, is_disowned, visited_s, _, _ = (
+        monotonic_s, then_s, setting, version, is_disowned, visited_s, stepped, _ = (
             fields[:_STATE_FIELDS] or _NO_STATE
         )
+        setting += SETTING_STEPPED * (stepped == 1)  # format 9 had a time in that field
         self.frames = fields[_STATE_FIELDS:]  # the transmit budget's
         self._is_disowned = bool(is_disowned)
         self.is_on_another_board = False  # than its id's, as its host has been told
@@ -84,6 +87,9 @@ class State:
         self.saved_setting = setting if fields else None
         self.clock.visited_s = visited_s
         self.visit_name = saved.get(registers.VISIT_NAME)
+        # An earlier release did not note it, so its last visit may have found the clock wrong.
+        righted = saved.get(registers.RIGHTED)
+        self.clock.righted_s = int.from_bytes(righted) if righted else visited_s
         is_in_doubt = self.has_stale_state or not (fields or (is_untouched and saved.get(registers.DEPLOYED)))
         self.clock.is_in_doubt |= is_in_doubt
         self.roster_version = LOST_ROSTER if is_in_doubt else version
@@ -184,11 +190,14 @@ class State:
 
     def save_state(self) -> None:
         clock = self.clock
-        fields = self.now_s, to_unsigned(int(clock.hardware_s)), clock.setting, self.roster_version
-        ages = 0, 0  # where format 9 had two fields
-        packed = pack_integers(fields + (self._is_disowned, clock.visited_s) + ages + self.frames)
+        stepped, setting = divmod(clock.setting, SETTING_STEPPED)
+        fields = self.now_s, to_unsigned(int(clock.hardware_s)), setting, self.roster_version
+        packed = pack_integers(fields + (self._is_disowned, clock.visited_s, stepped, 0) + self.frames)
         if self.visit_name != self._registers.get(registers.VISIT_NAME):  # first, so that it is never older
             self._registers.put(registers.VISIT_NAME, self.visit_name)
+        righted = clock.righted_s.to_bytes(_TIME_BYTES)
+        if self.visit_name and righted != self._registers.get(registers.RIGHTED):  # likewise
+            self._registers.put(registers.RIGHTED, righted)
         self._registers.put(registers.STATE, packed)
         self.saved_correction_s, self.saved_setting = clock.correction_s, clock.setting
         self._saved_s = self.now_s

@@ -15,6 +15,7 @@ from frostline.formats.frames import RosterPart
 from frostline.formats.health import Link, Vitals, pack_health
 from frostline.formats.limits import BLOCK_BYTES, FORMAT
 from frostline.formats.page_log import KIND_BITS, OPENS_SHARE
+from frostline.formats.records import SETTING_STEPPED
 from frostline.formats.visit import (
     HAS_REFUSED,
     IS_SET_IN_RAM,
@@ -32,7 +33,7 @@ from frostline.mote.link.neighbours import percent
 from frostline.mote.link.transceiver import Transceiver
 from frostline.mote.roster import RosterStore
 from frostline.mote.source import Source
-from frostline.mote.state import State
+from frostline.mote.state import SHORT_OUTAGE_S, State
 from frostline.mote.store.readings import MINUTE_BYTES
 from frostline.mote.store.registers import SIZING
 from frostline.mote.store.store import NoRoom
@@ -65,6 +66,7 @@ class MoteView:
         self._budget = radio.budget
         self._opened = state.clock.sample()
         self._had_stepped = False  # its clock, as this visit found it
+        self._setting = self._righted_s = 0  # likewise
         self._visited_s = 0  # the earliest true time of the last visit, as this one found it
         self._visit_name = b""  # of that visit
         self._has_unsaved_visit = False
@@ -82,6 +84,7 @@ class MoteView:
         self._opened = one.opened
         self._visited_s, self._visit_name = self._clock.visited_s, self._state.visit_name
         self._had_stepped = self._clock.has_stepped
+        self._setting, self._righted_s = self._clock.setting % SETTING_STEPPED, self._clock.righted_s
         self._roster.is_as_visit_found_it = one.roster_digest == self._roster.digest
         self._failures_before = self._state.store.chip.failures
         self._has_passed_damage = self._was_told_time = False
@@ -171,7 +174,8 @@ class MoteView:
             run_salt=run_salt,
             run_readings=run_readings,
             run_stamp_s=run_stamp_s,
-            marks=IS_TWIN * state.is_disowned
+            marks=visit.TELLS_OF_BOOT
+            + IS_TWIN * state.is_disowned
             + visit.DOUBTS_NOTICE * (self._doubts_notice or state.store.readings.lacks_a_proof())
             + visit.IS_FIRST_BOOT * state.is_first_boot
             + visit.HAS_COPIES * bool(state.store.copies.segments)
@@ -184,6 +188,13 @@ class MoteView:
             + IS_SET_IN_RAM * (state.saved_correction_s != state.clock.correction_s),
             next_salt=numbers.salt_of(source.next_number, False),
             visit_name=self._visit_name,
+        )
+
+    def boot_report(self) -> visit.BootReport:
+        opened_s = self._opened.monotonic_s
+        up_s, ran_s = opened_s - self._state.booted_s, opened_s - SHORT_OUTAGE_S  # at which that time begins
+        return visit.BootReport(
+            self._source.first_number, int(up_s), int(ran_s), self._setting, self._righted_s
         )
 
     def take_time_sync(self, sync: TimeSync) -> None:

@@ -116,6 +116,7 @@ class StoreView(Protocol):
     def take_erased(self, notice: visit.ErasedNotice) -> None: ...
     def take_archived(self, notice: visit.ArchivedNotice) -> None: ...
     def freshness(self) -> FreshnessReport: ...
+    def boot_report(self) -> visit.BootReport: ...
 
     def health(self) -> bytes:
         """The mote's health, as `pack_health` packs it. The drone asks for it only if the mote
@@ -208,6 +209,8 @@ class VisitServer:
             return visit.pack_reply(self._take_time_sync(request))
         if isinstance(request, visit.FreshnessRequest):
             return visit.pack_reply(view.freshness())
+        if isinstance(request, visit.BootRequest):
+            return visit.pack_reply(view.boot_report())
         return visit.pack_data(self._data(request))
 
     def _data(self, request: visit.Request) -> Iterable[bytes]:

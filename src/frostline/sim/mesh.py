@@ -67,6 +67,7 @@ class Mesh:
         self._is_stopped = [False] * motes
         self._destroyed: set[int] = set()
         self._unbooted: set[int] = set()  # since their flash failed in the boot
+        self._misbooted: set[int] = set()  # likewise, until a boot has succeeded
         self._boots = [0] * motes
         self._skews_s = [0.0] * motes
         self._alarms_s = [math.inf] * motes  # by each mote's own clock
@@ -157,10 +158,15 @@ class Mesh:
             try:
                 if mote not in self.cores:
                     self._boot(mote)
+                # A flash that failed a boot may also have failed to take the drone's setting of the clock.
+                if mote in self._misbooted and isinstance(core := self.cores[mote], Mote):
+                    core.doubt_clock()
+                self._misbooted.discard(mote)
             except PowerCut:
                 continue
             except OSError:
                 self._unbooted.add(mote)
+                self._misbooted.add(mote)
                 self._silence(mote)
                 self._queue.add(self.now_s() + BOOT_AGAIN_S, Priority.MOTE, self._boot_again, [mote])
                 continue

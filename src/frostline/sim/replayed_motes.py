@@ -30,6 +30,7 @@ from frostline.formats.version import FORMAT
 from frostline.formats.visit import (
     HAS_COPIES,
     ArchivedNotice,
+    BootReport,
     ErasedNotice,
     FreshnessReport,
     KeyGrant,
@@ -160,6 +161,9 @@ class AnswerView:
         pending = sum(not marks & page_log.FLAGGED for record, marks in own if record)
         has_copies = bool(self._items[page_log.COPIES])
         return FreshnessReport(self._roster_version, pending=pending, marks=HAS_COPIES * has_copies)
+
+    def boot_report(self) -> BootReport:
+        raise Malformed("a recorded answer has no boot")
 
     def entries(self, stream: int, start: int) -> Iterator[Entry]:
         for position, (record, marks) in enumerate(self._items[stream][start:], start):

@@ -47,6 +47,7 @@ FETCHED = 17  # the proof of which pending readings are in the drone's archive
 RECEIPTS = 18  # where a source's receipts for held readings begin, while it has any
 CLOCK_LEAD = 19  # of a daemon's clock on its uptime
 VISIT_NAME = 20  # of the drone's last visit
+RIGHTED = 21  # when a real drone last found the clock wrong
 GROUPS = 24  # of motes, to which this one belongs (formats/census.py)
 SIZING = 25  # the settings that a drone has raised (mote/resizing.py)
 KEYS_IN_DOUBT = 31  # set while a segment that cannot be read may have newer keys

@@ -25,28 +25,32 @@ HEARTBEAT_S = 120  # a mote looks at its clock at least this often,
 GAP_S = 2 * HEARTBEAT_S  # so a step longer than this is a sleep or a jump
 LAST_S = LAST_TICK * TICK_S  # the end of time as frames can tell it: ten years
 NEVER: Timestamp = 0  # before all others
+DRIFT_MAX = 100e-6  # of a cheap crystal in the cold
 
 _RIGHT_WITHIN_S = 20  # with a tick's rounding, a reading's time is then good to a minute
 _SET_WITHIN_S = 60  # a time that is looser than this leaves a clock in doubt
 
 
-@named("monotonic_s hardware_s")
+@named("monotonic_s hardware_s breaks")
 class ClockSample(NamedTuple):
     """An instant, as this mote's clocks showed it."""
 
     monotonic_s: float
     hardware_s: float
+    breaks: int = 0  # as `Clock.breaks` had it
 
 
 class Clock:
     """Monotonic time and wall time."""
 
     __slots__ = (
+        "breaks",
         "correction_s",
         "gap_s",
         "has_stepped",
         "is_in_doubt",
         "monotonic_s",
+        "righted_s",
         "set_back_s",
         "slipped_s",
         "visited_s",
@@ -58,9 +62,11 @@ class Clock:
         self.slipped_s = 0.0  # of monotonic time, which the radio has shown to be small jumps; timers omit it
         self.set_back_s = 0.0  # by the hardware clock, since the mote last allowed for that
         # It is in doubt from a boot that may have lost the last correction, until the drone gives another.
-        self.correction_s, self.is_in_doubt = parse_setting(setting)
-        self.has_stepped = False  # surely, since this boot or the last setting. A step forward may be a sleep
+        # It has stepped if it has surely jumped since it was last set. A step forward may be a sleep.
+        self.correction_s, self.is_in_doubt, self.has_stepped = parse_setting(setting)
+        self.breaks = 0  # how often the hardware clock has had a gap or been doubted, in this boot
         self.visited_s = 0  # the earliest true time of the last visit
+        self.righted_s = 0  # the earliest true time of the last visit that found this clock wrong
 
     @property
     def hardware_s(self) -> float:
@@ -72,7 +78,7 @@ class Clock:
 
     @property
     def setting(self) -> int:
-        return pack_setting(self.correction_s, self.is_in_doubt)
+        return pack_setting(self.correction_s, self.is_in_doubt, self.has_stepped)
 
     def advance(self, hardware_s: float) -> bool:
         """Advance monotonic time to the hardware clock's reading. Return False if that clock has jumped."""
@@ -82,6 +88,7 @@ class Clock:
                 self.monotonic_s += step_s
             return True
         self.gap_s += step_s
+        self.breaks += 1
         self.set_back_s += max(-step_s, 0)
         self.has_stepped |= step_s < -_SET_WITHIN_S
         return False
@@ -97,20 +104,27 @@ class Clock:
     # The drone's visits
 
     def sample(self) -> ClockSample:
-        return ClockSample(self.monotonic_s, self.hardware_s)
+        return ClockSample(self.monotonic_s, self.hardware_s, self.breaks)
 
     def synchronise(self, sample: ClockSample, earliest_s: int, latest_s: int) -> None:
         """Correct wall time, given the drone's statement that true time at `sample` lay between these two
         times.
 
         A repeat does no harm. If the two are far apart, as when the drone was paused, the clock is moved only
-        as far as is sure to be an improvement.
+        as far as is sure to be an improvement. If the clock has jumped since `sample`, the statement does not
+        measure that jump, so every doubt stays.
         """
         wall_s = sample.hardware_s + self.correction_s
+        # This is a little less than the drone allows, so that it covers all that the drone finds wrong.
+        allowed_s = _SET_WITHIN_S - _RIGHT_WITHIN_S / 2
+        allowed_s += DRIFT_MAX * max(earliest_s - self.visited_s, 0) if self.visited_s else 0
+        if self.has_stepped or not earliest_s - allowed_s <= wall_s <= latest_s + allowed_s:
+            self.righted_s = earliest_s
         if not earliest_s - _RIGHT_WITHIN_S <= wall_s <= latest_s + _RIGHT_WITHIN_S:
             inset_s = min((latest_s - earliest_s) / 2, _RIGHT_WITHIN_S)
             nearest_s = min(max(wall_s, earliest_s + inset_s), latest_s - inset_s)
             self.correction_s = round(nearest_s - sample.hardware_s)
-        self.is_in_doubt &= latest_s - earliest_s > _SET_WITHIN_S
-        self.has_stepped = False
+        if sample.breaks == self.breaks:
+            self.is_in_doubt &= latest_s - earliest_s > _SET_WITHIN_S
+            self.has_stepped = False
         self.visited_s = earliest_s

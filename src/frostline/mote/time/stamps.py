@@ -13,7 +13,7 @@ class _Run:
     def __init__(self, first_salt: int, clock: Clock, shift_s: float) -> None:
         self.first_salt = first_salt
         self.setting: int | None = clock.setting  # the run ends when that changes
-        self.gap_s = clock.gap_s  # likewise
+        self.breaks = clock.breaks  # likewise
         self.correction_s = clock.correction_s
         self.shift_s = shift_s  # of its stamps from wall time, which was outside the survey
         self.count = 0
@@ -42,7 +42,7 @@ class Stamper:
         if run and run.setting != clock.setting:
             run.setting = None  # so that it stays ended, though a later visit may bring that setting back
             run = run if run.first_salt & IN_DOUBT and self._is_told(run) else None
-        if not run or run.gap_s != clock.gap_s:
+        if not run or run.breaks != clock.breaks:
             # A clamped stamp could never be corrected.
             shift_s = TICK_S - wall_s if is_in_doubt and is_clamped(wall_s) else 0.0
             run = self._run = _Run(salt, clock, shift_s)
@@ -60,7 +60,7 @@ class Stamper:
 
         A visit could no longer measure the error of that run's times.
         """
-        self._run = None
+        self._clock.breaks += 1
 
     def run_at(self, sample: ClockSample) -> tuple[int, int, int]:
         """What the drone needs to correct the run's times: its first salt, its length, and the stamp that it
@@ -70,9 +70,8 @@ class Stamper:
         failed to keep them.
         """
         if run := self._run:
-            has_gap = abs(sample.hardware_s - sample.monotonic_s - run.gap_s) > 1
             stamp_s = sample.hardware_s + run.correction_s + run.shift_s
-            if not has_gap and self._is_told(run) and 0 <= stamp_s < LAST_S:
+            if sample.breaks == run.breaks and self._is_told(run) and 0 <= stamp_s < LAST_S:
                 return run.first_salt, run.count, round(stamp_s)
         return 0, 0, 0
 
