@@ -52,10 +52,10 @@ def test_it_is_marked_though_its_clock_was_further_ahead_than_the_visit_found(
 
 
 @pytest.mark.parametrize("has_restarted_before", [False, True])
-def test_a_stamp_from_before_the_survey_is_bounded_by_the_last_visit_that_surely_got_all(
+def test_a_stamp_from_before_the_survey_is_bounded_by_the_last_visit_to_its_boot(
     field: Field, has_restarted_before
 ):
-    """A restart may have been a rollback, so that the visit after it left readings on other motes."""
+    """Its number shows that it came after that visit, though an earlier restart may have been a rollback."""
     field.log(2)
     visits_s = [field.now_s]
     field.fly("--trust-clock")
@@ -70,4 +70,4 @@ def test_a_stamp_from_before_the_survey_is_bounded_by_the_last_visit_that_surely
     field.fly("--trust-clock")
     one = archived(field)[reading]
     assert is_true_or_bounded(field, one)
-    assert abs(one.between_s[0] - visits_s[not has_restarted_before]) < HOUR_S / 30
+    assert abs(one.between_s[0] - visits_s[1]) < HOUR_S / 30

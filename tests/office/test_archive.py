@@ -124,6 +124,21 @@ def test_a_stamp_that_is_later_than_its_arrival_is_in_doubt(path):
     assert len(exported(path, "hours.csv")) <= 15
 
 
+def test_such_a_stamp_stays_in_doubt_once_a_flight_has_brought_its_reading(path):
+    season(path, 1)
+    arrive(path, 14, found := [reading(1, 13), reading(2, 17)])
+    before = {row["reading"]: row for row in exported(path)}
+    add_flight(path, 24)
+    for _ in range(2):
+        after = {row["reading"]: row for row in exported(path)}
+        assert [after[one.reading]["state"] for one in found] == ["sealed", "sealed"]
+        assert [after[one.reading]["dating"] for one in found] == ["stamped", "in doubt"]
+        assert after[found[1].reading]["latest"] == before[found[1].reading]["latest"]
+        with open_with_office(path) as archive:
+            assert archive.counts_in_doubt() == {2: 1}
+        mark(path)
+
+
 def test_a_later_visit_that_finds_a_clock_wrong_puts_the_offices_readings_in_doubt(path):
     season(path, 1)
     arrive(path, 20, only := [reading(mote, 15, salt=9 << 20) for mote in (1, 2)])

@@ -10,10 +10,10 @@ from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 from statistics import median_low
 
+from frostline.mote.time.clock import DRIFT_MAX as DRIFT_MAX
 from frostline.mote.time.clock import LAST_S
 
 AGREES_WITHIN_S = 60  # as a reading's time is promised to
-DRIFT_MAX = 100e-6  # of a cheap crystal in the cold
 
 
 @dataclass(slots=True)

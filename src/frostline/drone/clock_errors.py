@@ -1,6 +1,7 @@
 """What visits have seen of the errors of one mote's clock. archive/true_times.py draws the conclusions.
 
-These are observations, so two teams' are simply pooled. A visit that finds the clock sound leaves none.
+These are observations, so two teams' are simply pooled. A visit that finds the clock sound leaves only its
+row (visit_rows.py).
 
 A reading's *stamp* is the time that its mote gave it, and its *salt* is a number in its id that counts up
 within a boot. A *run* is a mote's latest readings since its clock last jumped.
@@ -10,8 +11,9 @@ from collections.abc import Callable, Sequence
 from math import inf
 from typing import NamedTuple
 
-from frostline.drone.clock_check import AGREES_WITHIN_S, allowed_s
+from frostline.drone.clock_check import allowed_s
 from frostline.drone.clock_history import Jump
+from frostline.drone.visit_rows import VisitRow
 from frostline.formats.reading import SALTS, TICK_S, is_clamped
 from frostline.formats.visit import FreshnessReport
 
@@ -78,6 +80,14 @@ class ClockErrors(NamedTuple):
     doubts: Sequence[Doubt] = ()
     # Its clock's lead, if the last visit did not set it for good. It is None after an ordinary visit.
     unset_lead_s: int | None = None
+    visits: Sequence[VisitRow] = ()  # those with a date
+    unknown_before: int = 0  # damage has taken what the flights before this one found
+
+    @property
+    def has_any(self) -> bool:
+        """Whether the clock may ever have been wrong, or any time is to be corrected."""
+        is_unset = self.unset_lead_s is not None
+        return bool(self.jumps or self.corrections or self.doubts or is_unset or self.unknown_before)
 
     @property
     def has_conclusions(self) -> bool:
@@ -107,8 +117,3 @@ class ClockErrors(NamedTuple):
         """
         some = [one for one in self.corrections if one.covers(salt, stamp_s) and not may_be_wrong(one.made_s)]
         return min(some, key=lambda one: one.made_s, default=None)
-
-    def next_salt_at(self, found_s: float) -> int | None:
-        """The salt that the mote's next reading was to have, as it told the visit at `found_s`, or None."""
-        told = (one for one in reversed(self.corrections) if abs(one.made_s - found_s) <= AGREES_WITHIN_S)
-        return next((one.next_salt for one in told), None)

@@ -215,6 +215,7 @@ class Flight:
             backup_check=check if setup.may_be_a_backup else None,
             keep_news=self._keep_news,
             name_visit=self._name_visit,
+            keep_visit=archive.note_visit,
             expect=setup.expect,
             take_off_s=date_of(self.at_s),
             flight=self.number,

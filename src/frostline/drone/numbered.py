@@ -7,8 +7,9 @@ Times are the readings' own. A reading whose time is in doubt proves no time who
 its earliest and latest time. A reading that is dated after the drone fetched it bounds nothing.
 
 Two numbers prove something only within one *boot*, which is one run of the mote between restarts. Each boot
-draws its first number at random, so among many boots some are near each other. A hole is therefore named only
-where there is no sign of a restart across it.
+draws its first number at random. A visit learns that number and the next, so the holes of a boot that a visit
+has met are simply the numbers between those two that are not at home. Among other boots some are near each
+other, so there a hole is named only where there is no sign of a restart across it.
 """
 
 from bisect import bisect_left, bisect_right
@@ -64,6 +65,23 @@ class Numbered(NamedTuple):
     between_s: Span | None = None  # as in `Recovered`
 
 
+class ToldBoot(NamedTuple):
+    """What the visits to one boot have learnt of its numbers."""
+
+    first: int
+    next: int  # at the last of those visits
+    emptied: int  # the next, at the last that fetched all which the mote kept
+    from_s: float  # the boot began after this time
+    until_s: float  # that visit came by this time
+
+    def has(self, number: int) -> bool:
+        return self.first <= number < self.next
+
+    def reaches(self, number: int) -> bool:
+        """Whether the reading with this number is of this boot, even if it is from after the last visit."""
+        return self.first <= number and number - numbers.surely_before(number) <= self.next
+
+
 class Boot(NamedTuple):
     """What the readings of one boot prove."""
 
@@ -72,6 +90,7 @@ class Boot(NamedTuple):
     first_s: float  # of its stamps
     last_s: float
     set_backs: list[tuple[int, float]]  # the flight and the stamp of each reading that went back in time
+    unchecked: Sequence[Span] = ()  # before its first reading, unless a visit has learnt its first number
 
     def until_set_back(self, flight: int) -> list[Span]:
         """The boot's whole spans up to the point where its clock was first set back.
@@ -160,34 +179,57 @@ def boots_of(
     up_s: Sequence[Span] = (),
     met_s: float | None = None,
     ran_s: Sequence[Span] = (),
+    told: Sequence[ToldBoot] = (),
 ) -> list[Boot]:
     """Divide one source's readings, which are in order of their numbers, into boots, with what each proves.
 
     - `up_s` has, for each health report, the time of the mote's last boot and the time of the report.
     - Each span in `ran_s` is known to lie within one boot.
     - `met_s` is given for a source that may have run a release from before serial numbers.
+    - `told` has the boots that visits have met. One with no reading at home has only its hole.
     """
-    times_s, boots = _times_of(numbered), []
-    for readings in _parted(numbered, times_s, up_s, ran_s):
-        if met_s is not None and not has_numbers([one[:4] for one in readings], met_s):
+    times_s, boots, unmet = _times_of(numbered), [], set(told)
+    for readings in _parted(numbered, times_s, up_s, ran_s, told):
+        its = next((one for one in told if one.reaches(readings[0].number)), None)
+        if not its and met_s is not None and not has_numbers([one[:4] for one in readings], met_s):
             continue
+        unmet -= {its}
         dated = [(one.flight, one.at_s) for one in readings if one.at_s is not None]
         stamps_s = [at_s for _, at_s in dated]
         first_s = min([*stamps_s, *(readings[0].between_s or ())], default=0)
         earlier = bisect_left(times_s, first_s)
-        _add_boot(proof := Proof([], [], []), readings, times_s[earlier - 1] if earlier else 0)
+        after_s = times_s[earlier - 1] if earlier else 0
+        _add_boot(proof := Proof([], [], []), readings, after_s, its)
+        began = [] if its else [(after_s, _latest_s(readings[0]))]
         set_backs = [one for before, one in pairwise(dated) if one[1] < before[1] - RIGHT_TO_S]
         flight = min(one.flight for one in readings)
-        boots.append(Boot(proof, flight, min(stamps_s, default=inf), max(stamps_s, default=-inf), set_backs))
+        span_s = min(stamps_s, default=inf), max(stamps_s, default=-inf)
+        boots.append(Boot(proof, flight, *span_s, set_backs, began))
+    for one in (one for one in told if one in unmet and one.first < one.emptied):
+        hole = Hole(one.from_s, one.until_s, one.emptied - one.first, one.first)
+        boots.append(Boot(Proof([], [hole], []), 0, inf, -inf, []))
     return boots
 
 
+def _latest_s(one: Numbered) -> float:
+    return one.between_s[1] if one.between_s else inf if one.at_s is None else one.at_s
+
+
 def _parted(
-    numbered: Sequence[Numbered], times_s: Sequence[float], up_s: Sequence[Span], ran_s: Sequence[Span]
+    numbered: Sequence[Numbered],
+    times_s: Sequence[float],
+    up_s: Sequence[Span],
+    ran_s: Sequence[Span],
+    told: Sequence[ToldBoot],
 ) -> Iterator[Sequence[Numbered]]:
+    def is_one_boot(before: Numbered, one: Numbered) -> bool:
+        if its := [boot for boot in told if boot.has(one.number)]:
+            return any(boot.has(before.number) for boot in its)
+        return _is_one_boot(before, one, times_s, up_s, ran_s)
+
     start = 0
     for end in range(1, len(numbered) + 1):
-        if end == len(numbered) or not _is_one_boot(numbered[end - 1], numbered[end], times_s, up_s, ran_s):
+        if end == len(numbered) or not is_one_boot(numbered[end - 1], numbered[end]):
             yield numbered[start:end]
             start = end
 
@@ -216,15 +258,18 @@ def _is_one_boot(
     return not (may_be_a_first or until_s < from_s or has_others_between or has_booted)
 
 
-def _add_boot(proof: Proof, boot: Sequence[Numbered], after_s: float) -> None:
+def _add_boot(proof: Proof, boot: Sequence[Numbered], after_s: float, told: ToldBoot | None) -> None:
     """Add to `proof` what the readings of one boot prove. The boot began after `after_s`."""
-    expected = boot[0].number - numbers.surely_before(boot[0].number)
+    expected = told.first if told else boot[0].number - numbers.surely_before(boot[0].number)
+    end = Numbered(boot[-1].number + 1, False, inf)
+    if told and told.emptied > end.number:
+        end = Numbered(told.emptied, False, told.until_s)
     holes: list[tuple[int, int]] = []  # since the last reading that has a time
     has_refused, is_joined, is_run = False, False, False
     # A clock that was later set back may have been ahead, so its stamps end no whole span.
     least_s = [*accumulate((inf if one.at_s is None else one.at_s for one in reversed(boot)), min)]
     earliest_s = 0.0  # of the last reading whose time is in doubt
-    for one in *boot, Numbered(boot[-1].number + 1, False, inf):
+    for one in *boot, end:
         number, at_s = one.number, one.at_s
         is_set_back = at_s != (least_s.pop() if least_s else inf)
         if number > expected and not one.is_bridged:

@@ -19,7 +19,7 @@ from itertools import count
 from math import floor, inf
 from typing import TypeVar
 
-from frostline.drone.clock_check import AGREES_WITHIN_S, ClockCheck
+from frostline.drone.clock_check import AGREES_WITHIN_S, ClockCheck, allowed_s
 from frostline.drone.clock_errors import Correction
 from frostline.drone.clock_history import sortie_at
 from frostline.drone.coverage import SURELY_LATER_S, date_of
@@ -28,17 +28,21 @@ from frostline.drone.rival_boards import Kind, Moment, Sighting
 from frostline.drone.state import SurveyState
 from frostline.drone.state.devices import Spell
 from frostline.drone.state.visit_names import VisitName
+from frostline.drone.visit_rows import VisitRow
 from frostline.errors import Malformed
 from frostline.formats import visit
 from frostline.formats.exchange import Exchange, is_last_to_come, join_requests, replies_in
 from frostline.formats.health import LINKS_PER_REPLY, Battery, Link, Vitals, parse_health, parse_links
+from frostline.formats.numbers import number_in
 from frostline.formats.reading import IN_DOUBT
+from frostline.formats.records import parse_setting
 from frostline.formats.refusals import parse_spells
 from frostline.formats.survey import Survey
 from frostline.formats.version import FORMAT, NewerFormat
 from frostline.formats.visit import (
     STAMP_MAX,
     STAMP_S,
+    BootReport,
     Data,
     FreshnessReport,
     KeyGrant,
@@ -65,7 +69,7 @@ _SORTIE = secrets.token_bytes(visit.NONCE_PART_BYTES)
 _OPENINGS = count()
 
 _Result = TypeVar("_Result")
-_Reply = TypeVar("_Reply", OpenReply, FreshnessReport, Data, KeyReport)
+_Reply = TypeVar("_Reply", OpenReply, FreshnessReport, Data, KeyReport, BootReport)
 
 # It takes no more frames than it needs, so a radio may yield them as they come.
 Dialogue = Generator[bytes, Iterable[bytes], _Result]
@@ -114,6 +118,11 @@ class BackupCheck:
             return True
         return self._has_made_visit(name) or name.recovered_epoch < rosters.keys.recovered_epoch
 
+    def has_last_visit(self, told: FreshnessReport, mote: int) -> bool:
+        """Whether the archive has what the mote's last visit found. A recovery does not bring that back."""
+        name = VisitName.unpack(told.visit_name)
+        return self._has_made_visit(name) if name else self.knows_last_visit(mote, told)
+
     def must_wait_for_key(self, mote: int) -> bool:
         """Whether to withhold the mesh key from this mote: it has never had the one in use, and nobody has
         named it.
@@ -156,6 +165,7 @@ class VisitContext:
     replaced: set[int] = field(default_factory=set)  # the motes that had another flash when last met
     keep_news: Callable[[bool], None] = lambda _: None  # of the clocks' votes, and of `rosters` if it has any
     name_visit: Callable[[], bytes] = bytes  # before a mote is told the time. The name is then on disk
+    keep_visit: Callable[[VisitRow], None] = lambda _: None  # it is on disk with the next save
     expect: Expect = lambda _mote, _exchange: None
     twins: set[int] = field(default_factory=set)  # the motes that are sure that another device has their id
     own_boards: set[int] = field(default_factory=set)  # the motes that have answered from no dismissed board
@@ -219,7 +229,9 @@ class VisitClient:
         self._nonce = self._challenge = b""
         self._bracket_s = 0, 0
         self._before: FreshnessReport | None = None  # as the opening found the mote, once it has been asked
+        self._boot: BootReport | None = None  # likewise
         self._had_a_missed_visit = False  # its last visit is one that the archive lacks
+        self._has_last_visit = True  # the archive has what that visit found
         self._began_s = 0.0
         self._stamp = 0
         self._ahead: dict[bytes, visit.VisitReply] = {}  # by packed request: replies that have come early
@@ -348,13 +360,25 @@ class VisitClient:
         context.keep_news(is_new)
         if is_replaced:
             self._note_another_device()  # now, since the setting wipes out that sign too
-        was_wrong = False
-        if bracket_s != NO_TIME_S and context.has_archive and self.report.has_health:
+        was_wrong, has_row = False, context.has_archive and bool(self.report.has_health)
+        tells_of_boot = has_row and bool((yield from self._as_found()).marks & visit.TELLS_OF_BOOT)
+        if tells_of_boot and not (yield from self._last_visit_s()):  # so its drift counts from its start
+            self._boot = yield from self._ask(visit.BootRequest(), BootReport)
+        if bracket_s != NO_TIME_S and has_row:
             was_wrong = yield from self._keep_wrong_clock()
         is_named = bracket_s != NO_TIME_S and context.backup_check is not None
         sync = visit.TimeSync(*bracket_s, newest, context.name_visit() if is_named else b"")
+        if asks_of_boot := tells_of_boot and not self._boot:
+            yield from self._ask_ahead([sync, visit.BootRequest()])
         self.freshness = yield from self._ask(sync, FreshnessReport)
         self.was_told_time = bracket_s != NO_TIME_S
+        if asks_of_boot:
+            self._boot = yield from self._ask(visit.BootRequest(), BootReport)
+        if has_row and not is_another:
+            context.keep_visit(row := self._row(was_wrong))
+            if row.righted_s > row.set_s and not row.is_righting_known and self.was_told_time:
+                # Its readings since the visit that this archive lacks can then be shown to be right.
+                rosters.clocks.note_correction(self.mote, self._measured(self.freshness), is_by_a_jump=True)
         is_twin = bool(self.freshness.marks & visit.IS_TWIN)
         speaks_for_its_id = not (is_another and self.mote in context.own_boards)
         if is_twin and speaks_for_its_id:
@@ -362,8 +386,6 @@ class VisitClient:
             if not is_another:  # which disowns itself
                 self._note_twin()
         context.keep_news(speaks_for_its_id and rosters.devices.note_twin(self.mote, is_twin))
-        if self.was_told_time and self.report.life and self.report.has_health:
-            rosters.clocks.note_setting(self.mote, self.report.wall_s, sync.earliest_s)
         if not is_recorded:
             return
         if has_missed_a_visit := is_replaced or self._lacks_a_saved_visit(self.freshness.visited_s):
@@ -522,11 +544,53 @@ class VisitClient:
         """
         clocks, wall_s = self._context.rosters.clocks, self.report.wall_s
         is_unset = clocks.has_missed_its_setting(self.mote, told.visited_s)
-        has_stepped = is_unset or bool(told.marks & visit.HAS_STEPPED)
-        nearest_s = min(max(wall_s, self._bracket_s[0]), self._bracket_s[1])
+        nearest_s = self._nearest_s
         set_s = 0 if self.report.life else told.visited_s or nearest_s  # a testbed's record keeps no settings
         return bool(self.report.has_health) and clocks.note_jump(
-            self.mote, wall_s, nearest_s, has_stepped, set_s
+            self.mote, wall_s, nearest_s, is_unset or self._is_wrong(told), set_s
+        )
+
+    @property
+    def _nearest_s(self) -> int:
+        """The time of the opening, by the drone's clock, that is nearest to what the mote's clock showed."""
+        return min(max(self.report.wall_s, self._bracket_s[0]), self._bracket_s[1])
+
+    def _is_wrong(self, told: FreshnessReport) -> bool:
+        """Whether the mote's clock has stepped, or is further out than drift explains.
+
+        Drift counts from the last setting that the mote remembers, or else from its start.
+        """
+        now_s, context = self._nearest_s, self._context
+        if told.visited_s:
+            drifted_s = now_s - told.visited_s
+        elif self._boot:
+            drifted_s = self._boot.ran_s
+        else:  # a mote of release 0.6.0, or a testbed's. An added one was not there at hour 0
+            drifted_s = now_s if self.mote < context.survey.deployed else 0
+        return bool(told.marks & visit.HAS_STEPPED) or abs(self.report.wall_s - now_s) > allowed_s(drifted_s)
+
+    def _row(self, was_wrong: bool) -> VisitRow:
+        """What this visit has seen. Call it after the `TimeSync`, and before that is noted."""
+        context, told, boot = self._context, self.freshness, self._boot
+        correction_s, was_in_doubt, _ = parse_setting(boot.setting if boot else 0)
+        # A mote of release 0.6.0 does not say what its visits found, so a lacking one may have set it right.
+        righted_s = boot.righted_s if boot else told.visited_s * (not self._has_last_visit)
+        return VisitRow(
+            self.mote,
+            context.flight,
+            self.opened_s,
+            is_emptied=False,
+            set_s=context.rosters.clocks.set_s.get(self.mote, 0),
+            lead_s=self.report.wall_s - self._nearest_s,
+            was_wrong=was_wrong or self._is_wrong(told),
+            was_in_doubt=was_in_doubt or bool(not boot and told.run_salt & IN_DOUBT),
+            was_set=self.was_told_time,
+            correction_s=correction_s,
+            righted_s=righted_s if context.backup_check else 0,  # a testbed misses no visit
+            is_righting_known=self._has_last_visit and righted_s == told.visited_s,
+            up_s=boot.up_s if boot else 0,
+            first_number=boot.first_number if boot else None,
+            next_number=number_in(told.next_salt),
         )
 
     def _note_setting(self, was_wrong: bool) -> None:
@@ -561,6 +625,7 @@ class VisitClient:
         """
         context, told = self._context, (yield from self._as_found())
         self._had_a_missed_visit = not check.knows_last_visit(self.mote, told)
+        self._has_last_visit = check.has_last_visit(told, self.mote)
         if self._had_a_missed_visit:
             true_s = self._by_this_clock_s(told.visited_s)
             context.keep_news(

@@ -9,6 +9,7 @@ from frostline.formats.survey import HOUR_S
 
 LATE_S = 3 * HOUR_S  # the longest that promise 7 lets a reading wait
 VISIT_S_MAX = 300  # a reading may be taken so long after its mote told of itself, and still be fetched
+_STEP_S_MIN = 10 * 60  # a smaller setting hardly changes how long a reading seems to have waited
 
 
 def late_motes(archive: Archive) -> set[int]:
@@ -20,7 +21,10 @@ def late_motes(archive: Archive) -> set[int]:
     landings_s = archive.landings_s()
     for row in archive.motes():
         if row.health and row.health.pending:
-            set_s, lead_s = (rosters.clocks.steps.get(row.mote) if rosters else None) or (-inf, 0)
+            jumps = rosters.clocks.jumps.get(row.mote, []) if rosters else []
+            _, set_s, lead_s = next(
+                (one for one in reversed(jumps) if abs(one[2]) > _STEP_S_MIN), (0, -inf, 0)
+            )
             leads_s = {one.flight: lead_s for one in flights if one.at_s <= set_s}
             pending = archive.pending_or_since(row.mote, inf)
             waits_s = sorted(_waits_s(row.health, pending, leads_s, landings_s))

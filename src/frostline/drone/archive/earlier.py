@@ -32,7 +32,7 @@ from frostline.drone.archive.series import SERIES, period_of
 from frostline.drone.archive.tables import (
     APPLICATION_ID,
     COLUMNS,
-    SINCE_FORMAT_10,
+    LATER_TABLES,
     TYPES,
     UNREADABLE,
     Damaged,
@@ -54,7 +54,7 @@ from frostline.mote.time.clock import LAST_S
 FIRST_WITH_CHECKSUMS = 3
 
 _FIRST_APPLICATION_ID = 0x46524F31  # of 0.1.0, whose readings are as today's, but whose flights cover nothing
-_LATER = "branches", *SINCE_FORMAT_10
+_LATER = "branches", *LATER_TABLES
 _NAMES = {table: table for table in (*SMALL, *SERIES, "rosters_copy") if table not in _LATER}  # then
 _NAMES["frontiers"] = "open_rounds"
 _LATER_COLUMNS = {"flights": 3, "damage": 1, "batches": 1}

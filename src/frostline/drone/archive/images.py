@@ -31,15 +31,14 @@ from frostline.drone.archive.tables import (
     ALWAYS_READ,
     APPLICATION_ID,
     ARCHIVE_FORMAT,
-    DEFINITIONS,
     PAGE_BYTES,
     SCHEMA,
-    SINCE_FORMAT_10,
     UNREADABLE,
     WITH_THESE_TABLES,
     Damaged,
     Tables,
     add_later_tables,
+    schema_since,
 )
 from frostline.errors import UserError
 from frostline.formats.survey import Survey
@@ -264,8 +263,7 @@ def _has_its_tables(found: int, schema: list[str]) -> bool:
     """Whether `schema` has the tables of format `found`, in any order, since an upgrade adds tables at the
     end.
     """
-    later = [f"CREATE {DEFINITIONS[table]}" for table in SINCE_FORMAT_10 if found < ARCHIVE_FORMAT]
-    return found in WITH_THESE_TABLES and sorted(SCHEMA) in (sorted(schema), sorted(schema + later))
+    return found in WITH_THESE_TABLES and sorted(SCHEMA) == sorted({*schema, *schema_since(found)})
 
 
 def _is_whole(image: Path) -> bool:

@@ -167,6 +167,12 @@ class OfficeReader:
 
         return self.ask(read)
 
+    def stamped_after_arrival(self, by_s: float) -> list[Row]:
+        """The rows whose stamps are over `by_s` later than their arrivals."""
+        query = f"{ARRIVALS} WHERE at_s > came_s + ? AND number <= ?"
+        rows = self.ask(lambda file: _checked(file.execute(query, (by_s, self.last)).fetchall()))
+        return [row for row in rows if not is_lost(row)]
+
     def rows_after(self, number: int, count: int) -> list[Row]:
         query = f"{ARRIVALS} WHERE number > ? AND number <= ? ORDER BY number LIMIT ?"
         return self.ask(lambda file: _checked(file.execute(query, (number, self.last, count)).fetchall()))

@@ -29,9 +29,11 @@ from frostline.drone.archive.sharing import in_chunks, shared_out
 from frostline.drone.archive.summaries import VERSION, Basis, Summary, sum_of_times
 from frostline.drone.archive.tables import SUM_MASK, Row, Tables, checksum
 from frostline.drone.archive.true_times import Flights, Period, TrueTimes, periods_of
+from frostline.drone.archive.visits import visits_of, with_visits
 from frostline.drone.clock_errors import ClockErrors
 from frostline.drone.decode import HourSummary, Recovered
 from frostline.drone.verdicts import Verdict
+from frostline.drone.visit_rows import VisitRow, with_news
 from frostline.formats.health import Battery, Vitals
 from frostline.formats.reading import is_authentic, raw_of
 from frostline.formats.survey import HOUR_S, Survey
@@ -165,37 +167,69 @@ class Queries(Record):
         errors, mote = self._errors_of(stamped.mote[0]), stamped.mote[0]
         return TrueTimes(errors, self._flights(), lambda: self.health_of(mote)).of(stamped)
 
-    @remembered("flights", "landings", "rosters")
+    @remembered("flights", "landings", "rosters", "merges", "damage")
     def _flights(self) -> Flights:
-        return Flights(self.dates(), self.landings_s(), self.windows())
+        after = {flight: self.surely_after(flight) for flight in self.dates().misleading}
+        first_numbered = min((flight for (flight,) in self._ask("flown_by", "flight")), default=inf)
+        return Flights(self.dates(), self.landings_s(), self.windows(), after, first_numbered)
 
     @remembered("rosters")
     def _errors(self) -> dict[int, ClockErrors]:
         return self._rosters().clocks.errors()
 
     def _errors_of(self, mote: int) -> ClockErrors:
-        return self._errors().get(mote, ClockErrors())
+        if (errors := self._errors_with_visits().get(mote)) is None:
+            rows = self.visits_of(mote)  # first, since it may come upon damage
+            known, reports = self._errors().get(mote, ClockErrors()), partial(self.health_of, mote)
+            errors = with_visits(known, rows, self.dates(), reports, self._clocks_lost_before())
+            self._errors_with_visits()[mote] = errors
+        return errors
+
+    @remembered()
+    def _errors_with_visits(self) -> dict[int, ClockErrors]:
+        """The answers that `_errors_of` has given since the archive last changed."""
+        return {}
+
+    @remembered("damage")
+    def _clocks_lost_before(self) -> tuple[int, int]:
+        return self.lost_before("rosters"), self.lost_before("visits")
+
+    def visits_of(self, mote: int) -> list[VisitRow]:
+        """What the visits to the mote have seen of its clock and its numbers, in order of their flights."""
+        return visits_of(self.tables, int(mote))
+
+    def landed_s(self, flight: int) -> float:
+        """The latest true time at which this flight may have landed."""
+        return self._flights().landed_s(flight)
 
     def _dating_of(self, mote: int) -> object:
         """A value that changes whenever anything changes that bears on the true times of the
         mote's readings.
         """
-        errors, misleading = self._errors().get(mote), self.dates().misleading
-        return (errors, self._rosters().clocks.slow_clocks, misleading) if errors or misleading else None
+        errors, misleading = self._errors_of(mote), self.dates().misleading
+        if not (errors.has_any or misleading or any(one.was_in_doubt for one in errors.visits)):
+            return None
+        news = [one._replace(is_emptied=False) for one in with_news(errors.visits)]
+        return errors._replace(visits=news), self._rosters().clocks.slow_clocks, misleading
+
+    @remembered()
+    def _undated_s(self) -> list[tuple[int, float, float]]:
+        """Each flight with no date, with the times between which it flew."""
+        return [(flight, at_s, self.landings_s()[flight]) for flight, at_s in self.undated_flights().items()]
 
     def wrong_periods(self) -> dict[int, list[Period]]:
         """The periods in which each source's clock was wrong, by mote."""
         summaries, dates = self.summaries(), self.dates()
         return {
-            mote: [one for one in periods_of(errors, summaries[mote].reports, dates) if one.leads_s]
-            for mote, errors in self._errors().items()
-            if mote in summaries
+            mote: [one for one in periods_of(errors, summary.reports, dates) if one.leads_s]
+            for mote, summary in summaries.items()
+            if (errors := self._errors_of(mote)).has_any
         }
 
     def version_of(self, mote: int) -> object:
         """A value that changes with any of the mote's readings or reports, or with their times."""
         totals = [self.tables.total(table, mote) for table in (*SERIES, "blocks")]
-        return totals, self._dating_of(mote), self.undated_flights()
+        return totals, self._dating_of(mote), self._undated_s()
 
     def version_before(self, until_s: float, motes: Iterable[int]) -> int:
         """A checksum that changes with any of these motes' readings from before `until_s`, or with their
@@ -211,7 +245,7 @@ class Queries(Record):
             )
         )
         stamped = self._ask("hours", "checksum", "WHERE hour < ? ORDER BY hour", until_s / HOUR_S)
-        return checksum("hours", [stamped, redated & SUM_MASK, self.undated_flights()])
+        return checksum("hours", [stamped, redated & SUM_MASK, self._undated_s()])
 
     def office_extent(self) -> tuple[int, ...]:
         """A few numbers that identify how much of the office's file is included. Here none is, so it is
@@ -337,7 +371,7 @@ class Queries(Record):
     def _basis_of(self, mote: int, kept: KeptSummary) -> int:
         numbered_s = self.numbered_s()
         has_numbers = numbered_s is not None and numbered_s <= kept.summary.last_s
-        undated = [pair for pair in self.undated_flights().items() if pair[0] < kept.flights]
+        undated = [one for one in self._undated_s() if one[0] < kept.flights]
         damaged = [flight for flight in self._after_damage() if flight < kept.flights]
         damaged += [flight for flight in self._after_sightings(mote) if flight < kept.flights]
         basis = VERSION, has_numbers and [numbered_s], undated, damaged, self._dating_of(mote)

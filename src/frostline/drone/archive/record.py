@@ -433,13 +433,32 @@ class Record:
     def landings_s(self) -> dict[int, float]:
         """For each flight, a time by which all its readings had arrived.
 
-        For a flight whose clock cannot be trusted, the next trusted flight's time is used.
+        For a flight whose clock cannot be trusted, that of a trusted flight which surely came later is used.
         """
         undated, last_reports_s = self.undated_flights(), dict(self.times_in_the_air())
-        landings_s, by_s = {}, inf
-        for flight, at_s in self._run("SELECT flight, at_s FROM flights ORDER BY 1 DESC"):
-            by_s = landings_s[flight] = by_s if flight in undated else max(at_s, last_reports_s.get(at_s, 0))
+        landings_s: dict[int, float] = {}
+        for flight, at_s in self._run("SELECT flight, at_s FROM flights ORDER BY 1 DESC").fetchall():
+            if flight in undated:
+                landings_s[flight] = landings_s.get(self.surely_after(flight), inf)
+            else:
+                landings_s[flight] = max(at_s, last_reports_s.get(at_s, 0))
         return landings_s
+
+    def surely_after(self, flight: int) -> int:
+        """The first flight that is known to have come after this one, whatever their clocks showed.
+
+        Only their dates put two teams' flights in order, so among those it is the first after their merge.
+        """
+        return max([flight + 1, *(stop for first, stop in self._merges() if first <= flight)])
+
+    @remembered("merges", "damage")
+    def _merges(self) -> list[Row]:
+        return [*self._ask("merges", "first_flight, flights"), (0, self.lost_before("merges"))]
+
+    def lost_before(self, table: str) -> int:
+        """The first flight after the last damage to this table, or 0 if it has had none."""
+        query = "SELECT coalesce(max(flight), 0) FROM damage WHERE what = ?"
+        return int(self._run(query, (table,)).fetchone()[0])
 
     def is_dated(self, visit: Moment) -> bool:
         return self.dates().is_report_dated(*visit)

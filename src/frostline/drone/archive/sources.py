@@ -3,17 +3,19 @@
 A verdict speaks only of sealed readings. It says nothing of one that was refused, or was still pending when
 its source was lost. So each source also has an *account*.
 
-A visit takes all that a source keeps, and ends with its health report. So two reports of one boot, at most a
-window apart, *vouch for* all that it accepted between them. Any other time is a *silence*, in which readings
-may have been lost, unless their serial numbers show otherwise (numbered.py, placing.py). These are silences
-too:
+A visit learns the range of numbers that the source's boot has used, takes all that the source keeps, and ends
+with its health report. A number of that range that is not at home is *missing*. So two reports of one boot,
+at most a window apart, *vouch for* all else that it accepted between them. Any other time is a *silence*, in
+which readings may have been lost, unless their serial numbers show otherwise (numbered.py, placing.py). These
+are silences too:
 
 - a time in which the source's clock went wrong, since its uptime then dates no restart;
 - a time whose readings damage may have taken from the archive, until the source has given them again.
 
 Where only the source's own clock says when a silence was, the rest of the time between the two reports is
-*unchecked*, since the clock may have jumped unseen. Times are survey seconds at which the mote took a
-reading.
+*unchecked*, since the clock may have jumped unseen. So is the time before a boot's first reading at home, if
+no visit has learnt the boot's first number, since the source may have erased earlier ones. Times are survey
+seconds at which the mote took a reading.
 """
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -28,18 +30,20 @@ from frostline.drone.archive.refused import Refusal, refusals_of
 from frostline.drone.archive.rows import HealthRow, with_the_one_before
 from frostline.drone.archive.summaries import Summary
 from frostline.drone.archive.true_times import Lead, Period
+from frostline.drone.archive.visits import is_dated
 from frostline.drone.coverage import date_of, name_spans
 from frostline.drone.numbered import (
     RIGHT_TO_S,
     Boot,
     Hole,
     Span,
+    ToldBoot,
     boots_of,
     proof_of_all,
     united,
     without,
 )
-from frostline.drone.rival_boards import Rival, rivals_of, stretches
+from frostline.drone.rival_boards import Rival, rivals_of, stretches, was_up_at
 from frostline.drone.slow_clocks import SlowClocks
 from frostline.drone.state import SurveyState
 from frostline.drone.state.devices import Spell
@@ -142,9 +146,32 @@ def accounts_of(archive: Queries) -> dict[int, Account]:
             wrong.get(mote, ()),
             ground,
             rivals_of(rosters.devices.sightings.get(mote, ()), archive) + forgotten,
+            _told_boots(archive, mote),
         )
         for mote in sorted({*summaries, *rosters.devices.refusals, *rosters.devices.awaited, *listed})
     }
+
+
+def _told_boots(archive: Queries, mote: int) -> list[ToldBoot]:
+    """The mote's boots whose first numbers the visits have learnt."""
+    boots: dict[int, ToldBoot] = {}
+    dates, visits_s, rows = archive.dates(), [0.0], archive.visits_of(mote)
+    for row in rows:
+        has_date = is_dated(row, dates) and row.flight not in dates.misleading
+        if (first := row.first_number) is not None:
+            earlier_s = (at_s for at_s in visits_s if not was_up_at(at_s, row.at_s, row.up_s))
+            one = boots.get(first) or ToldBoot(first, first, first, max(earlier_s, default=0) * has_date, inf)
+            if row.is_emptied and row.next_number > one.emptied:
+                until_s = row.at_s if has_date else archive.landed_s(row.flight)
+                one = one._replace(emptied=row.next_number, until_s=until_s)
+            boots[first] = one._replace(next=max(one.next, row.next_number))
+        visits_s += [row.at_s] * has_date
+    if since_s := archive.numbered_s():  # a summary has no numbers of the readings that came before that
+        for row in rows:
+            is_early = archive.landed_s(row.flight) + 1 < since_s
+            if is_early or (row.at_s - row.up_s < since_s and archive.lost_before("rosters")):
+                boots.pop(row.first_number or 0, None)
+    return list(boots.values())
 
 
 def _with_rivals(account: Account, rivals: Sequence[Rival]) -> Account:
@@ -163,12 +190,13 @@ def _account_of(
     wrong: Sequence[Period],
     ground: _Ground,
     rivals: Sequence[Rival] = (),
+    told: Sequence[ToldBoot] = (),
 ) -> Account:
     dated = [row for row in summary.reports if row.is_dated]
-    boots = _boots_of(summary, dated, ground.numbered_s)
+    boots = _boots_of(summary, dated, ground.numbered_s, told)
     proof = proof_of_all(boots)
     jumps = [(*one.span_s, lead_s) for one in wrong for lead_s in one.leads_s]
-    unwatched, silences, beside_silences = [], [], []
+    unwatched, silences, beside_silences = [], [], [span for one in boots for span in one.unchecked]
     for interval in intervals_of(dated):
         if (until_s := _latest_vouched_from_s(interval, ground)) > interval.from_s:
             unwatched.append((interval.from_s, min(until_s, ground.landed_s + HOUR_S)))
@@ -197,7 +225,9 @@ def _account_of(
     return _with_rivals(account, rivals) if rivals else account
 
 
-def _boots_of(summary: Summary, dated: Sequence[HealthRow], since_s: float | None) -> list[Boot]:
+def _boots_of(
+    summary: Summary, dated: Sequence[HealthRow], since_s: float | None, told: Sequence[ToldBoot]
+) -> list[Boot]:
     if since_s is None:
         return []
     met_s = min((row.heard_s for row in dated if row.heard_s + 1 >= since_s), default=inf)
@@ -207,7 +237,7 @@ def _boots_of(summary: Summary, dated: Sequence[HealthRow], since_s: float | Non
         from_s = min(from_s, row.booted_s) if before and row.continues(before) else row.booted_s
         if row.vitals.clock_gaps:
             ran_s.append((from_s, row.heard_s))
-    return boots_of(summary.numbered, up_s, met_s if since_s else None, ran_s)
+    return boots_of(summary.numbered, up_s, met_s if since_s else None, ran_s, told)
 
 
 def _first_s(summary: Summary, dated: Sequence[HealthRow]) -> float:

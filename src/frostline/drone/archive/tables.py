@@ -20,8 +20,8 @@ from msgspec.msgpack import encode
 from frostline.formats.health import Battery, Vitals
 
 APPLICATION_ID = 0x46524F32  # "FRO2"
-ARCHIVE_FORMAT = 10  # SQLite's `user_version`. Raise it also when a record gains a field that must be kept
-WITH_THESE_TABLES = 8, 9, ARCHIVE_FORMAT  # the formats that are read as they are. Only the last is written
+ARCHIVE_FORMAT = 11  # SQLite's `user_version`. Raise it also when a record gains a field that must be kept
+WITH_THESE_TABLES = 8, 9, 10, ARCHIVE_FORMAT  # the formats that are read as they are. The last is written
 PAGE_BYTES = 4096
 LAST_HOUR = 1 << 32  # later than any
 STRUCTURE = "structure"  # damage that cost no fact
@@ -66,11 +66,16 @@ _TABLES = {
     "rosters_copy": "record TEXT",  # no flight can fetch this record again
     "site_files": "saved_s INT, text TEXT",  # sites/versions.py
     "flown_by": "flight INT, format INT",  # flights of 0.5.0 and before have no row
+    "visits": "mote INT, flight INT, at_s REAL, is_emptied INT, set_s INT, lead_s INT, was_wrong INT,"
+    " was_in_doubt INT, was_set INT, correction_s INT, righted_s INT, is_righting_known INT, up_s INT,"
+    " first_number INT, next_number INT",  # visit_rows.py
+    "merges": "first_flight INT, flights INT",  # teams flew apart from the first until there were so many
 }
-SINCE_FORMAT_10 = "site_files", "flown_by"
+LATER_TABLES = {"site_files": 10, "flown_by": 10, "visits": 11, "merges": 11}  # by the format that added each
+_LATER_INDEXES = {"visits": "CREATE INDEX visits_by_mote ON visits (mote)"}
 COLUMNS = {table: [column.split()[0] for column in text.split(", ")] for table, text in _TABLES.items()}
 TYPES = {table: [column.split()[1] for column in text.split(", ")] for table, text in _TABLES.items()}
-PARTS = {"readings": "mote", "health": "mote", "blocks": "mote", "batches": "period"}
+PARTS = {"readings": "mote", "health": "mote", "blocks": "mote", "visits": "mote", "batches": "period"}
 DERIVED = "parities", "hours", "landings", "summaries"  # they can be made again from the others
 OF_VERDICTS = "flights", "missing", "damage", "rosters"  # any hour may rest on any of their rows
 DECLARED = "survey", "start", "depths", "geography"
@@ -91,6 +96,7 @@ SCHEMA = [
     "CREATE UNIQUE INDEX batch_once ON batches (period, name)",
     "CREATE UNIQUE INDEX awaiting_once ON awaiting_seal (name, reading)",
     "CREATE UNIQUE INDEX codeword_once ON codewords (name, mote, row)",
+    *_LATER_INDEXES.values(),
 ]
 _PARTS_AT_ONCE = 64
 _CHECKSUM = Struct(">q")
@@ -330,11 +336,20 @@ def create_tables(connection: sqlite3.Connection) -> None:
 
 
 def add_later_tables(connection: sqlite3.Connection, are_temporary: bool) -> None:
-    """Give an archive of format 8 or 9 the tables that it lacks. Temporary ones leave its file as it is."""
+    """Give an archive of an earlier format the tables that it lacks. Temporary ones leave its file alone."""
     present = {name for (name,) in connection.execute("SELECT name FROM sqlite_master")}
-    for table in SINCE_FORMAT_10:
+    for table in LATER_TABLES:
         if table not in present:
             connection.execute(f"CREATE {'TEMP ' * are_temporary}{DEFINITIONS[table]}")
+            if table in _LATER_INDEXES and not are_temporary:
+                connection.execute(_LATER_INDEXES[table])
+
+
+def schema_since(found: int) -> list[str]:
+    """The statements of `SCHEMA` that an archive of the format `found` lacks."""
+    later = [table for table, since in LATER_TABLES.items() if since > found]
+    indexes = [_LATER_INDEXES[table] for table in later if table in _LATER_INDEXES]
+    return [*(f"CREATE {DEFINITIONS[table]}" for table in later), *indexes]
 
 
 def keep_checksums(connection: sqlite3.Connection) -> None:

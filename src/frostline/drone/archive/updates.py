@@ -29,10 +29,12 @@ from frostline.drone.archive.saves import Saver
 from frostline.drone.archive.series import BATCH, SERIES, STATE, Closer, HourCounts, period_of
 from frostline.drone.archive.sources import accounts_of
 from frostline.drone.archive.tables import ARCHIVE_FORMAT, Row, Tables, into, select
+from frostline.drone.archive.visits import add_visit, visits_of
 from frostline.drone.coverage import Cover
 from frostline.drone.decode import Recovered
 from frostline.drone.state import SurveyState
 from frostline.drone.state.visit_names import VisitName
+from frostline.drone.visit_rows import VisitRow
 from frostline.errors import UserError
 from frostline.formats.batch import BatchName
 from frostline.formats.dates import Calendar
@@ -61,6 +63,7 @@ class Archive(Queries):
         self._saver = Saver(tables)
         self._flight = -1
         self._has_saved = False
+        self._unsaved_visits: list[VisitRow] = []
         self._has_new_rosters = False
 
     @remembered()
@@ -81,6 +84,8 @@ class Archive(Queries):
                 if not self._has_saved:  # so that a later program can tell which file the log belongs to
                     query = "UPDATE head SET session = ?, began_at_total = total"
                     self._run(query, (secrets.token_bytes(16),))
+                while self._unsaved_visits:
+                    add_visit(self.tables, self._unsaved_visits.pop(0))
                 yield
         except BaseException:
             self._kept = None, {}
@@ -215,7 +220,14 @@ class Archive(Queries):
             columns = ", ".join(f"{field} = ?" for field in Health._fields)
             self._run(f"UPDATE motes SET {columns} WHERE mote = ?", (*health, mote))
 
+    def note_visit(self, row: VisitRow) -> None:
+        """Add the row to the next transaction, which spares each visit a write to the disk."""
+        self._unsaved_visits.append(row)
+
     def note_health(self, row: HealthRow, links: Iterable[Link]) -> None:
+        for visit in visits_of(self.tables, row.mote):
+            if visit[:3] == row[:3]:
+                add_visit(self.tables, visit._replace(is_emptied=True))
         values = (row.mote, row.flight, row.heard_s, *row.battery, *row.vitals)
         self._run(f"INSERT OR REPLACE {into('health')}", values)
         self._run(_ADD_TO_LANDING, (row.flight, row.heard_s, 0))

@@ -2,7 +2,8 @@
 
 A reading that both have is there once, as the drone has it. Any other counts as brought by the first flight
 that took off after it arrived, which may be yet to come. So the visits judge its time as they judge any
-reading that came through other motes. It is `pending`, since no gateway's word is evidence of a seal.
+reading that came through other motes. It is `pending`, since no gateway's word is evidence of a seal. Either
+kind is in doubt if its stamp is later than its arrival at the office.
 
 Verdicts rest on the flights alone. A source's account is as of the last flight: it counts the office's
 readings up to then, and says nothing of the later ones, whose gaps may merely be on their way.
@@ -119,6 +120,25 @@ class WithOffice(Archive):
         found = super().pending_or_since(mote, since_s)
         return found if since_s == inf else _joined(found, self.added_to(mote, since_s))
 
+    def _dated(self, stored: Sequence[Sequence[Any]]) -> Readings:
+        dated = super()._dated(stored)
+        came_s = self._early_arrivals_s().get(dated.mote[0]) if dated.mote else None
+        return _bounded(dated, came_s) if came_s else dated
+
+    @remembered("survey")
+    def _early_arrivals_s(self) -> dict[int, dict[str, float]]:
+        """When each reading arrived whose stamp is later than that, by mote and then by id."""
+        came_s: dict[int, dict[str, float]] = {}
+        for reading, mote, _, _, at_s, *_ in self.office.stamped_after_arrival(VISIT_S_MAX):
+            came_s.setdefault(mote, {})[reading] = at_s
+        return came_s
+
+    @remembered()
+    def _refuted(self) -> dict[int, Readings]:
+        """All the flown readings of each mote of which the office knows some time better than the flights."""
+        every = {mote: Archive.columns_of(self, mote) for mote in self._early_arrivals_s()}
+        return {mote: its for mote, its in every.items() if its != self.flown.columns_of(mote)}
+
     def added_to(self, mote: int, from_s: float = -inf, until_s: float = inf) -> Readings:
         """The mote's readings of these times that only the office has, in order of time."""
         kept = self._kept_readings()
@@ -142,7 +162,7 @@ class WithOffice(Archive):
         take_offs_s = [flight.at_s for flight in self.flights()]
         flights = [bisect_left(take_offs_s, one) for one in came_s]
         dated = self._dated([ids, motes, ats_s, payloads, ["pending"] * len(ids), [""] * len(ids), flights])
-        if any(dated.between_s) or any(row[2] > row[4] + VISIT_S_MAX for row in rows):
+        if any(dated.between_s):
             dated = _bounded(dated, dict(zip(ids, came_s, strict=True)))
         return dated.between(from_s, until_s)
 
@@ -177,6 +197,8 @@ class WithOffice(Archive):
     def _added(self) -> tuple[dict[int, Summary], Counter[int], dict[int, int]]:
         """The summaries with the office's readings, the count of those by hour, and a digest by mote."""
         summaries, hours, digests = dict(self.flown.summaries()), Counter[int](), {}
+        for mote, flown in self._refuted().items():
+            summaries[mote] = self._summed_anew(summaries[mote], flown)
         for mote in self.office.contents().sources:
             if (added := self.added_to(mote)).reading:
                 summaries[mote] = self._summary_with(mote, summaries.get(mote, Summary()), added)
@@ -185,7 +207,10 @@ class WithOffice(Archive):
         return summaries, hours, digests
 
     def _summary_with(self, mote: int, flown: Summary, added: Readings) -> Summary:
-        landings_s, are_earlier = self.landings_s(), _are_earlier(added, flown, len(self.flights()))
+        landings_s, are_earlier = (
+            self.landings_s(),
+            _are_earlier(added, self._numbers_flown(mote, flown), len(self.flights())),
+        )
         earlier, later = Readings(), added
         if any(are_earlier):
             earlier = added.at([place for place, is_earlier in enumerate(are_earlier) if is_earlier])
@@ -193,15 +218,23 @@ class WithOffice(Archive):
         basis = Basis(self.windows(), self.numbered_s(), landings_s, ())
         summary = flown.after(earlier, (), basis) if earlier.reading else flown
         if summary is None:  # its numbers fall among those that the summary has left out
-            every = _joined(self.flown.columns_of(mote), earlier)
-            anew = Summary().after(every, (), basis)
-            assert anew
-            summary = anew._replace(
-                reports=flown.reports, longest_s=flown.longest_s, discharge=flown.discharge
-            )
+            summary = self._summed_anew(flown, _joined(super().columns_of(mote), earlier))
         whole = summary.after(later, (), basis._replace(numbered_s=None))
         assert whole
         return whole
+
+    def _summed_anew(self, summary: Summary, readings: Readings) -> Summary:
+        """The `summary`, with these readings in place of its own."""
+        anew = Summary().after(readings, (), self.flown._basis())
+        assert anew
+        return anew._replace(
+            reports=summary.reports, longest_s=summary.longest_s, discharge=summary.discharge
+        )
+
+    def _numbers_flown(self, mote: int, flown: Summary) -> list[int]:
+        """Some numbers of readings that the mote had taken by the last flight, with each boot's highest."""
+        told = (row.next_number - 1 for row in self.visits_of(mote) if row.first_number is not None)
+        return [*(one.number for one in flown.numbered), *told]
 
     @remembered()
     def every_hour(self) -> list[HourSummary]:
@@ -228,13 +261,19 @@ class WithOffice(Archive):
     # By which an export knows what has changed
 
     def version_of(self, mote: int) -> object:
-        return super().version_of(mote), self._added()[2].get(mote)
+        return super().version_of(mote), self._added()[2].get(mote), self._doubts_before(inf, [mote])
 
     def version_before(self, until_s: float, motes: Iterable[int]) -> int:
         motes = list(motes)
         some = (self.added_to(mote, until_s=until_s) for mote in motes if mote in self._added()[2])
         added = [[one.reading, one.at_s, one.between_s] for one in some if one.reading]
+        added += self._doubts_before(until_s, motes)
         return checksum("hours", [self.flown.version_before(until_s, motes), added])
+
+    def _doubts_before(self, until_s: float, motes: Iterable[int]) -> list[list[Any]]:
+        """The bounds of these motes' flown readings from before `until_s`, if the office has changed any."""
+        refuted = self._refuted()
+        return [[mote, refuted[mote].between(-inf, until_s).between_s] for mote in motes if mote in refuted]
 
     def office_extent(self) -> tuple[int, ...]:
         return self.office.extent_at(self.office.last)
@@ -246,16 +285,17 @@ class WithOffice(Archive):
         return not self._unreadable and self.office.extent_at(extent[1]) == tuple(extent)
 
 
-def _are_earlier(added: Readings, flown: Summary, flights: int) -> list[bool]:
+def _are_earlier(added: Readings, flown: Sequence[int], flights: int) -> list[bool]:
     """For each of the office's readings, whether it was surely taken before the last flight, whatever its
     time says.
 
     It was if it arrived before that flight, or if its serial number is just below that of such a reading.
+    `flown` has the numbers of some of those.
     """
     if not flights:
         return [False] * len(added.reading)
     numbers = [number_in(salt_of(one)) for one in added.reading]
-    known = [one.number for one in flown.numbered]
+    known = list(flown)
     known += (number for number, flight in zip(numbers, added.flight, strict=True) if flight < flights)
     known = [*sorted(known), NUMBERS + HOLE_MAX]
     return [known[bisect_left(known, number)] - number <= HOLE_MAX for number in numbers]
@@ -280,7 +320,7 @@ def _bounded(dated: Readings, came_s: dict[str, float]) -> Readings:
     """
     between_s = list(dated.between_s)
     for place, (reading, at_s, bounds_s) in enumerate(zip(dated.reading, dated.at_s, between_s, strict=True)):
-        latest_s = max(came_s[reading], 0) + VISIT_S_MAX
+        latest_s = max(came_s.get(reading, inf), 0) + VISIT_S_MAX
         if bounds_s and bounds_s[0] <= latest_s:
             between_s[place] = bounds_s[0], min(bounds_s[1], latest_s)
         elif bounds_s or at_s > latest_s:

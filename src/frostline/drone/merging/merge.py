@@ -21,7 +21,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from frostline.drone.archive import blocks, saves, series
+from frostline.drone.archive import blocks, saves, series, visits
 from frostline.drone.archive.building import SMALL, Contents, Progress, fill, new_archive
 from frostline.drone.archive.checking import is_signed
 from frostline.drone.archive.earlier import lacks_checksums
@@ -41,6 +41,7 @@ from frostline.drone.merging.branches import (
     tips_of,
 )
 from frostline.drone.merging.team_boards import sightings_between
+from frostline.drone.numbered import united
 from frostline.drone.state.stored import unflattened
 from frostline.formats.batch import BatchName
 from frostline.formats.survey import HOUR_S, Survey
@@ -267,6 +268,8 @@ class _Merge:
         tables["flights"] = list(self._numbered_flights())
         tables["frontiers"] = sorted(set(self._pooled("frontiers", has_flight=True)))
         tables["flown_by"] = sorted(set(self._pooled("flown_by", has_flight=True)))
+        tables["visits"] = visits.pooled(self._visits())
+        tables["merges"] = self._merges()
         tables["site_files"] = sorted(set(self._pooled("site_files")))
         tables["damage"], healers = self._damage()
         if len(self.tips) > 1:
@@ -354,6 +357,20 @@ class _Merge:
                     yield row
                 elif row[0] < len(one.keys):
                     yield self.numbers[one.keys[row[0]]], *row[1:]
+
+    def _visits(self) -> Iterator[Row]:
+        for one in self._inputs:
+            numbers = self._numbers_of[one]
+            yield from (
+                (row[0], numbers[row[1]], *row[2:]) for row in one.tables["visits"] if row[1] in numbers
+            )
+
+    def _merges(self) -> list[Row]:
+        """The spans of flights that teams flew apart, in this merge or an earlier one."""
+        apart = [[key for one in self.tips for other in self.tips for key in one.beyond(other)]]
+        apart += (one.keys[first:stop] for one in self._inputs for first, stop in one.tables["merges"])
+        spans = filter(None, (sorted(self.numbers[key] for key in keys) for keys in apart))
+        return list(united((numbers[0], numbers[-1] + 1) for numbers in spans))
 
     def _numbered_flights(self) -> Iterator[Row]:
         before_s = 0.0

@@ -26,7 +26,6 @@ from frostline.drone.state.by_mote import bring_back, keep_highest
 from frostline.drone.state.team_clocks import TeamClocks
 
 AHEAD_S = 60  # a flight notes that it is in the air so far ahead, to spare a write at each visit
-_STEP_S_MIN = 10 * 60  # a smaller setting hardly changes how long a reading seems to have waited
 
 _Seen = TypeVar("_Seen")
 
@@ -46,7 +45,7 @@ class Clocks(Struct):
     unset_s: dict[int, int] = field(default_factory=dict, name="set_in_ram_s")
     corrections: dict[int, list[Correction]] = {}  # by mote: measurements of its stamps
     doubts: dict[int, list[Doubt]] = {}  # by mote. Only releases up to 0.5.0 wrote these
-    steps: dict[int, tuple[int, int]] = {}  # by mote: when its clock was last set by much, and its lead then
+    steps: dict[int, tuple[int, int]] = {}  # as releases up to 0.6.0 wrote them. They become `jumps`
     jumps: dict[int, list[Jump]] = {}  # by mote: when its clock had stepped, or was out by more than drift
 
     def __post_init__(self) -> None:
@@ -54,6 +53,11 @@ class Clocks(Struct):
             self.note_history(
                 ClockHistory.of_earlier_release(self.slow_clocks, self.jumps, self.in_the_air_s)
             )
+        for mote, (at_s, lead_s) in self.steps.items():  # the last setting of each clock by over ten minutes
+            jumps = self.jumps.get(mote, [])
+            if not any(min(one[:2]) <= at_s <= one[1] + AGREES_WITHIN_S for one in jumps):
+                self.jumps[mote] = sorted([*jumps, (at_s, at_s, lead_s)], key=lambda one: one[1])
+        self.steps = {}
 
     # The drone's clock
 
@@ -93,21 +97,17 @@ class Clocks(Struct):
         self.unset_s[mote] = at_s
         return True
 
-    def note_setting(self, mote: int, its_clock_s: int, now_s: int) -> None:
-        if abs(its_clock_s - now_s) > _STEP_S_MIN:
-            self.steps[mote] = now_s, its_clock_s - now_s
-
     def note_jump(
-        self, mote: int, its_clock_s: int, now_s: int, has_stepped: bool = False, set_s: int = 0
+        self, mote: int, its_clock_s: int, now_s: int, is_wrong: bool = False, set_s: int = 0
     ) -> bool:
         """Compare the mote's clock with the drone's, and record any jump. Return whether the clock has been
         wrong.
 
         Call this before `note_set`. `set_s` is when the clock was last set, in case this record has no such
-        time.
+        time. The caller may know that the clock `is_wrong`, by a step or by a later setting.
         """
         before_s, lead_s = min(self.set_s.get(mote, set_s), now_s), its_clock_s - now_s
-        if has_jumped := has_stepped or abs(lead_s) > allowed_s(now_s - before_s):
+        if has_jumped := is_wrong or abs(lead_s) > allowed_s(now_s - before_s):
             known = self.jumps.setdefault(mote, [])
             if (
                 known
@@ -157,13 +157,11 @@ class Clocks(Struct):
 
     def errors(self) -> dict[int, ClockErrors]:
         """The observed errors of each mote whose clock has ever been wrong or in doubt."""
-        motes = {*self.jumps, *self.steps, *self.corrections, *self.doubts, *self.unset_s}
+        motes = {*self.jumps, *self.corrections, *self.doubts, *self.unset_s}
         return {mote: self._errors_of(mote) for mote in sorted(motes)}
 
     def _errors_of(self, mote: int) -> ClockErrors:
         jumps = self.jumps.get(mote, [])
-        if (step := self.steps.get(mote)) and not jumps:  # 0.3.0 noted only this
-            jumps = [(step[0], *step)]
         set_s, found_s, lead_s = jumps[-1] if jumps else (0, 0, 0)
         is_old = all(one.next_salt is None for one in self.corrections.get(mote, []))
         # Releases up to 0.5.0 show a visit that did not set the clock only in this way.
@@ -175,7 +173,6 @@ class Clocks(Struct):
 
     def bring_back_to(self, now_s: float) -> None:
         bring_back(self.set_s, now_s)
-        self.steps = {mote: step for mote, step in self.steps.items() if step[0] <= date_of(now_s)}
         for known in self.corrections.values():
             known[:] = [one for one in known if one.made_s <= date_of(now_s)]
 
