@@ -59,7 +59,9 @@ def test_the_ids_are_in_the_order_of_the_rows(tmp_path: Path) -> None:
     assert ids == list(map(str, TIMES[::-1]))
 
 
-@pytest.mark.parametrize("rest", ["T06.5", " 06.30", "T06:30.5", "T0630.5", "-09:00", "T06:30+05.5"])
+@pytest.mark.parametrize(
+    "rest", ["T06.5", " 06.30", "T06:30.5", "T0630.5", "-09:00", "T06:30+05.5", " 06-00"]
+)
 def test_a_time_that_would_be_misread_is_refused(tmp_path: Path, rest: str) -> None:
     write_rows(tmp_path / "logger.csv", "time,0", [(f"2026-08-01{rest}", 1)])
     with pytest.raises(UserError, match="write it as 2026-08-01T14:00"):
@@ -73,7 +75,8 @@ def test_a_time_that_would_be_misread_is_refused(tmp_path: Path, rest: str) -> N
 )
 def test_the_usual_forms_of_a_time_are_read(tmp_path: Path, time: str) -> None:
     write_rows(tmp_path / "logger.csv", "time,0", [(time, 1)])
-    ids = LoggerFile(tmp_path / "logger.csv", [0], Told(UTC)).submit(
+    told = Told(None if datetime.fromisoformat(time).tzinfo else UTC)
+    ids = LoggerFile(tmp_path / "logger.csv", [0], told).submit(
         lambda payload: str(PROBE.unpack(payload).time)
     )
     assert ids == ["2026-08-01 06:30:00+00:00"]
@@ -82,7 +85,9 @@ def test_the_usual_forms_of_a_time_are_read(tmp_path: Path, time: str) -> None:
 @pytest.mark.parametrize("heading", ["TIMESTAMP", "time_utc", "Date Time GMT+00:00", "Zeit (UTC)", "t", ""])
 def test_other_headings_agree_with_utc(tmp_path: Path, heading: str) -> None:
     write_rows(path := tmp_path / "logger.csv", f"{heading},0", [("2026-08-01T06:30", 1)])
-    assert LoggerFile(path, [0], Told(UTC)).submit(lambda one: f"{PROBE.unpack(one).time:%H}") == ["06"]
+    assert LoggerFile(path, [0], Told(UTC, unit="C")).submit(lambda one: f"{PROBE.unpack(one).time:%H}") == [
+        "06"
+    ]
 
 
 @pytest.mark.parametrize("day", ["Sat Aug 1", "Sa 1.8.", "day 1"])

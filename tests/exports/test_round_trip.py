@@ -14,7 +14,6 @@ from frostline.analysis import load
 from frostline.cli.logger_file import LoggerFile
 from frostline.csv_files import rows_of, write_rows
 from frostline.errors import UserError
-from frostline.inputs.loggers.profiles import Told
 from tests.support.bench import SIX
 from tests.support.commands import frostline
 from tests.support.desk import Desk
@@ -75,12 +74,10 @@ class Team:
             for time in (first + timedelta(hours=hour) for hour in self.rng.sample(range(3), 3)):
                 profile = [round(self.rng.uniform(-20, 10), 3) for _ in PROBE.depths_m]
                 values |= {(time, depth): one for depth, one in zip(PROBE.depths_m, profile, strict=True)}
-                written = time.astimezone(self.rng.choice(ZONES)).isoformat().removesuffix("+00:00")
+                written = time.astimezone(self.rng.choice(ZONES)).isoformat()
                 rows.append((written, *profile))
             write_rows(self.folder / "logger.csv", f"time,{DEPTHS[1]}", rows)
-            LoggerFile(self.folder / "logger.csv", PROBE.depths_m, Told(UTC)).submit(
-                self.desk.awake()[mote].offer
-            )
+            LoggerFile(self.folder / "logger.csv", PROBE.depths_m).submit(self.desk.awake()[mote].offer)
 
     def shuffle(self, path: Path, without: int | None = None) -> None:
         header, *lines = path.read_text().splitlines()

@@ -18,6 +18,7 @@ from frostline.inputs.loggers.columns import depth_in
 from frostline.inputs.loggers.profiles import Told, read_values
 from frostline.inputs.loggers.zones import zone_named
 from tests.support.commands import frostline
+from tests.support.inputs.drawn_files import in_celsius_if_asked
 from tests.support.sites.camp import JOINED, ONE, Camp, at
 
 pytestmark = pytest.mark.slow
@@ -29,8 +30,8 @@ TITLES = [
     "Borehole depth,20,m",
     "Sensor depths in m; casing 50 mm",
     "Thaw depth (cm),45",
-    "Temperatures in Fahrenheit",
-    "Time zone,UTC+3",
+    "Air temperature at the hut in Fahrenheit",
+    "Time zone,UTC-9",
     "Exported,2025-12-02 08:00 AKDT",
     "Date of drilling,2019-07-14,Time,14:00",
     "Site,Latitude,Time zone (UTC)\nRidge,65.4,-9",
@@ -43,7 +44,7 @@ TITLES = [
 
 def read(folder, text, told, depths_m=()):
     (path := folder / "logger.csv").write_text(text)
-    return read_values(path, told._replace(depths_m=depths_m))
+    return in_celsius_if_asked(lambda told: read_values(path, told), told._replace(depths_m=depths_m))
 
 
 class Logger:
@@ -198,8 +199,8 @@ def test_a_described_file_that_is_cut_at_any_byte_changes_no_value(tmp_path, sha
     ("extra", "ignored", "is_refused"),
     [
         *((extra, [], True) for extra in ("Air", "T3")),
-        *((extra, None, True) for extra in ("T3", "t_3", "Soil_150cm", "1.5")),
-        ("Air", None, False),
+        *((extra, None, True) for extra in ("T3", "t_3", "Soil_150cm", "1.5", "Air", "RH", "Bath")),
+        ("PTemp_C", None, False),
         ("BattV", [], False),
     ],
 )
@@ -231,7 +232,7 @@ def test_columns_with_one_heading_are_numbered(tmp_path) -> None:
     "header", ["time,1,2,5", "Tag,1,2,5", "Date (m/d/y)/Depth,1,2,5", "time,T_1m,T_2m,T_5m"]
 )
 @pytest.mark.parametrize("rows", [1, 3])
-def test_titles_never_matter_to_a_described_logger(tmp_path, header, rows) -> None:
+def test_titles_that_contradict_nothing_never_matter_to_a_described_logger(tmp_path, header, rows) -> None:
     told = Told(ALASKA, unit="C", in_site_file=True)
     text = f"{header}\n" + "".join(f"2025-01-1{day} 06:00,1.5,-1,-2\n" for day in range(rows))
     for seed in range(300):

@@ -1,5 +1,6 @@
 """A title gives no answer, but no default is applied and no downloads are joined against its word."""
 
+import re
 import tomllib
 from datetime import UTC
 from itertools import permutations
@@ -12,10 +13,15 @@ from frostline.inputs.loggers.profiles import Told, read_values
 from frostline.inputs.loggers.taken import Taken
 
 IN_UTC = Told(UTC)
-FAHRENHEIT = [
-    *("Temperatures in Fahrenheit", "Ground temperature (°F)", "Units,F", "All values in F", "Unit: degF"),
-    *("Borehole 3, degrees F", "T (F)", "TempF", "Ridge ℉", "Ridge \ufffdF"),
-]
+STATEMENTS = (
+    "Temperatures in Fahrenheit",
+    "Ground temperature (°F)",
+    "Units,F",
+    "All values in F",
+    "Unit: degF",
+)
+MENTIONS = "Borehole 3, degrees F", "T (F)", "TempF", "Ridge ℉", "Ridge \ufffdF"
+FAHRENHEIT = [*STATEMENTS, *MENTIONS]
 LENGTHS = [
     *("Soil depths in cm", "Depth (ft)", "Depths in inches", "Depth [in]", "Depth unit,mm", "depth_cm"),
     *("Tiefen in Zentimetern", "Sensors at 2 and 5 cm", "DEPTHS IN FEET", "Sensors at 2in"),
@@ -42,7 +48,11 @@ def test_celsius_is_not_assumed_beside_a_word_of_fahrenheit(tmp_path, title) -> 
             read(tmp_path, text)
         assert 'unit = "?"' in refusal.value.proposal
         assert read(tmp_path, text, Told(UTC, unit="F")).rows[0][2] == [-10, -15]
-        assert read(tmp_path, text, Told(UTC, unit="C")).rows[0][2] == [14, 5]
+        if title in STATEMENTS:
+            with pytest.raises(UserError, match="states another unit than C"):
+                read(tmp_path, text, Told(UTC, unit="C"))
+        else:
+            assert read(tmp_path, text, Told(UTC, unit="C")).rows[0][2] == [14, 5]
 
 
 def test_nor_beside_a_column_in_fahrenheit_that_is_left_out(tmp_path) -> None:
@@ -79,8 +89,8 @@ def test_other_titles_raise_no_question(tmp_path, title) -> None:
     assert (found.channels, found.rows[0][2]) == ([2, 5], [14, 5])
 
 
-def test_no_title_matters_to_headings_that_state_everything(tmp_path) -> None:
-    titles = [*FAHRENHEIT, *LENGTHS, "Time zone,UTC-9"]
+def test_no_mere_mention_matters_to_headings_that_state_everything(tmp_path) -> None:
+    titles = [*MENTIONS, *LENGTHS, "Exported at 08:00 UTC-9"]
     parts = (download(one, "time,2 m (°C),5 m (°C)", zone="Z") for one in titles)
     found = read(tmp_path, "".join(parts), Told())
     assert found.channels == [2, 5] and [row[2] for row in found.rows] == [[14, 5]] * 2 * len(titles)
@@ -104,7 +114,11 @@ def test_joined_downloads_are_refused_if_their_titles_differ_in_a_zone_or_unit(t
     for first, second in permutations(titles, 2):
         with pytest.raises(UserError, match=r"above line 6 .* give each part as a file"):
             read(tmp_path, download(first) + download(second, day=2), told)
-        assert len(read(tmp_path, download(first) + download(first, day=2), told).rows) == 4
+        try:
+            assert len(read(tmp_path, download(first) + download(first, day=2), told).rows) == 4
+        except UserError as error:
+            assert re.search("states another (zone|unit)", str(error)) and "each part" not in str(error)
+            assert first.startswith(("Time zone: UTC-", "Temperatures in °F", "Units,F"))
 
 
 def test_but_not_if_they_differ_in_anything_else(tmp_path) -> None:

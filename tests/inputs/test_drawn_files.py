@@ -70,7 +70,7 @@ class Drawn:
             self.rows += form.format(n=n, day=f"{time:{day}}", clock=f"{time:{clock}}", a=a, b=b).split("\n")
         self.told = Told(None if "HOBO" in make else ZONE, depths=[0, 1])
         if make in ("TOA5", "typed") and rng.random() < 0.5:
-            self.told = Told(ZONE, by_heading={one: 0, two: 1})
+            self.told = Told(ZONE, by_heading={one: 0, two: 1}, ignored=["Tilt"])
 
     def read(self, folder, end="\n"):
         text = "\n".join(self.head + self.rows) + end
@@ -117,23 +117,16 @@ def test_a_cut_line_gives_no_wrong_value_is_named_and_costs_no_other(tmp_path, m
 @pytest.mark.parametrize(
     "header",
     [
-        *(
-            f"time,{name}"
-            for name in ("T_F", "SoilTempF_1", "temp_f", "T_K_Avg", "T (mV)", "T (0.1 °C)", "T [°R]")
-        ),
+        *(f"time,{name}" for name in ("T_F", "SoilTempF_1", "temp_f", "T_K_Avg", "T [°R]")),
         "time,T",
         *(
             "time,T\n,Grad",
-            "time,T\n,cm",
-            "time,#1:kOhm",
             "time,T °R",
-            "time,T (°C)\n,°F",
-            "time,T\n,°C*100",
             "time (°F),T",
         ),
     ],
 )
-def test_a_unit_that_is_only_hinted_at_unknown_or_stated_twice_is_asked_for(tmp_path, header) -> None:
+def test_a_unit_that_is_only_hinted_at_or_unknown_is_asked_for(tmp_path, header) -> None:
     text = f"{header}\n2025-08-01T06:00Z,41\n"
     with pytest.raises(UserError, match="give --unit"):
         read(tmp_path, text, Told(depths=[0]))
@@ -222,7 +215,7 @@ def test_a_row_that_only_notes_an_event_is_named(tmp_path) -> None:
 
 
 def test_a_depth_of_snow_does_not_make_a_row_for_each_depth(tmp_path) -> None:
-    text = "TOA5,a\nTIMESTAMP,T_10cm,Depth\nTS,C,m\n,Avg,Avg\n2025-08-01 06:00:00,5,0.41\n"
+    text = "TOA5,a\nTIMESTAMP,Ts_10cm,Depth\nTS,C,m\n,Avg,Avg\n2025-08-01 06:00:00,5,0.41\n"
     assert read(tmp_path, text).channels == [0.1]
     for unit in "in", "in.":
         assert read(tmp_path, f"Date/Depth ({unit}),10\n2025-08-01,5\n").channels == [0.254]
@@ -299,7 +292,7 @@ def test_hours_under_any_heading_are_not_passed_over_in_silence(tmp_path, headin
 
 
 def test_a_depth_beside_a_unit_or_a_date_in_a_remark_needs_no_option(tmp_path) -> None:
-    found = read(tmp_path, "time,Temp (10 cm °F)\n2025-08-01T06:00,41\n# battery changed, 2025-08-14\n")
+    found = read(tmp_path, "time,Soil temp (10 cm °F)\n2025-08-01T06:00,41\n# battery changed, 2025-08-14\n")
     assert (found.channels, found.rows[0][2], found.faults) == ([0.1], [5], [])
 
 

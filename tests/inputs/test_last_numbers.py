@@ -159,20 +159,22 @@ def test_a_cut_number_is_named_however_error_codes_lie_around_it(tmp_path, code,
 
 
 @pytest.mark.parametrize("form", ["no zeros", "sixteenths", "halves", "whole"])
-def test_a_last_column_without_fixed_decimals_is_said_to_be_unchecked(tmp_path, form) -> None:
-    """A cut -12.7 and a true -1 are the same bytes there."""
+def test_a_last_column_without_fixed_decimals_is_checked_for_spikes(tmp_path, form) -> None:
     cells = [*map(FORMS[form], walk(Random(1), 20, -12.7, 0.3)), "-1"]
     found = read(
         tmp_path, "time,0\n" + "".join(f"2025-08-01T{at:02}:00,{one}\n" for at, one in enumerate(cells))
     )
-    assert len(found.rows) == 21 and "`0` is not checked for cuts" in found.notes[0]
+    assert len(found.rows) == 20 and "line 22: '-1' may be cut" in found.faults[0]
+    assert "`0` has no fixed decimals" in found.notes[0]
 
 
 @pytest.mark.parametrize("measured", [0, 3])
 @pytest.mark.parametrize("cut", ["-6", "-69"])
-def test_so_is_one_with_too_few_values_among_its_error_codes_to_show_any(tmp_path, measured, cut) -> None:
+def test_a_column_with_too_few_values_among_its_error_codes_is_said_to_show_no_decimals(
+    tmp_path, measured, cut
+) -> None:
     cells = [*["-12.70"] * measured, *["-6999"] * 5, cut, *["-6999"] * 6]
     found = read(
         tmp_path, "time,0\n" + "".join(f"2025-08-01T{at:02}:00,{one}\n" for at, one in enumerate(cells))
     )
-    assert "`0` is not checked for cuts" in found.notes[0]
+    assert "`0` has no fixed decimals" in found.notes[0]

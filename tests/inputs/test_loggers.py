@@ -13,6 +13,7 @@ from frostline.errors import UserError
 from frostline.formats.probe import ProbeLayout
 from frostline.inputs.loggers.profiles import UNTOLD, Told, read_logged
 from frostline.inputs.loggers.zones import zone_named
+from tests.support.inputs.drawn_files import in_celsius_if_asked
 
 PROBE = ProbeLayout([0, 0.25, 1.5])
 IN_UTC = Told(zone_named("UTC"))
@@ -105,7 +106,7 @@ MAKES = {
 
 def read(folder: Path, text: str | bytes, told: Told = UNTOLD, depths_m=PROBE.depths_m) -> list[tuple]:
     (path := folder / "logger.csv").write_bytes(text if isinstance(text, bytes) else text.encode())
-    logged = read_logged(path, depths_m, told)
+    logged = in_celsius_if_asked(lambda told: read_logged(path, depths_m, told), told)
     if fault := next(iter(logged.faults), logged.cut):
         raise UserError(fault)
     profiles = (logged.probe.unpack(row.payload) for row in logged.rows)
@@ -151,7 +152,7 @@ def test_one_message_names_all_that_a_file_leaves_open(tmp_path: Path, make: str
         ("-4.25", "4.25-"),
         (":00,", ":00 UTC,"),
         ("time,", "Borehole 7, north slope\nExported,2025-12-02 08:00 UTC\nElevation,706\n\ntime,"),
-        ("0,0.25,1.5", "T_0cm,Soil temp 25 cm (°C),1500mm"),
+        ("0,0.25,1.5", "Ts_0cm,Soil temp 25 cm (°C),1500mm"),
         ("time,0,0.25,1.5", "Date/Depth (cm),0,25,150"),
         ("time,0,0.25,1.5", "time,0,25,150\n,cm,cm,cm\nUTC,°C,°C,°C"),
         ("\n2025-11-23T22", "\n\n,,,\ntime,0,0.25,1.5\n2025-11-23T22"),
@@ -167,7 +168,7 @@ def test_a_typed_file_gives_the_same_as_a_clean_one(tmp_path: Path, old: str, ne
     ("header", "value", "told", "true_c"),
     [
         ("time,0 m (°F)", 23, None, -5),
-        ("time,T_0m_F", 23, "F", -5),
+        ("time,Ts_0m_F", 23, "F", -5),
         ("time,0\n,degF", 23, None, -5),
         ("Temperatures in Fahrenheit\ntime,0", 23, "F", -5),
         ("Unit: F\ntime,0", 23, "F", -5),
@@ -222,6 +223,7 @@ MENTIONS = {  # of an offset: a zone that fits it, and the time in UTC
     "time_AKST": ("UTC-9", "23:00"),
     "time (UTC-09:00) Alaska": ("America/Anchorage", "22:00"),
 }
+TITLED = dict.fromkeys(["UTC offset,-9\ntime", "# utc_offset=-09:00\ntime"], ("UTC-9", "23:00"))
 
 
 @pytest.mark.parametrize(
@@ -244,9 +246,13 @@ def test_one_that_is_not_understood_is_never_taken_for_utc(tmp_path: Path, above
     if above in MENTIONS:
         with pytest.raises(UserError, match=r"which is not UTC.03:00"):
             at_two(tmp_path, above, "UTC+3")
-    if fitting := MENTIONS.get(above, ("UTC+3", "11:00")):
-        assert at_two(tmp_path, above, fitting[0]) == fitting[1]
-    assert read(tmp_path, f"{above},0\n2026-07-04T14:00-08:00,1\n", Told(), [0]) == [("2026-07-04 22:00", 1)]
+    if above in TITLED:
+        with pytest.raises(UserError, match=r"states another zone than UTC.03:00"):
+            at_two(tmp_path, above, "UTC+3")
+    zone, utc = (MENTIONS | TITLED).get(above, ("UTC+3", "11:00"))
+    assert at_two(tmp_path, above, zone) == utc
+    written = datetime(2026, 7, 4, 14, tzinfo=zone_named(zone)).isoformat()
+    assert read(tmp_path, f"{above},0\n{written},1\n", Told(), [0]) == [(f"2026-07-04 {utc}", 1)]
 
 
 def test_gtnp_has_its_zone_in_a_file_beside(tmp_path: Path) -> None:
@@ -358,7 +364,7 @@ def test_what_tsp_writes_is_read(tmp_path: Path, long: bool) -> None:
 def test_columns_are_given_their_depths_or_left_out(tmp_path: Path) -> None:
     text = "time,Air,T1,T2\n2026-01-01T00:00Z,-20,1,2\n"
     assert read(tmp_path, text, Told(depths=[None, 1.5, 0])) == [("2026-01-01 00:00", 2, None, 1)]
-    notes = read_logged(tmp_path / "logger.csv", PROBE.depths_m, Told(depths=[None, 1.5, 0])).notes
+    notes = read_logged(tmp_path / "logger.csv", PROBE.depths_m, Told(depths=[None, 1.5, 0], unit="C")).notes
     assert notes[0].endswith("left out: `Air`")
     assert notes[1].endswith("it is read with `T1` as °C at 1.5 m, `T2` as °C at 0 m")
     with pytest.raises(UserError, match=r"--depths has 2 entries for its 3 columns, .* `Air`, `T1`, `T2`"):
@@ -423,8 +429,10 @@ def test_rows_that_would_be_misread_are_refused(tmp_path: Path, text: str, why: 
         read(tmp_path, text.format("2026-07-04T"), depths_m=[0])
 
 
-@pytest.mark.parametrize("heading", ["time_AKST", "local time", "Date Time GMT-08:00", "time Europe/Oslo"])
-def test_a_times_own_offset_outweighs_its_heading(tmp_path: Path, heading: str) -> None:
+@pytest.mark.parametrize(
+    "heading", ["time (AKST/AKDT)", "local time", "Date Time GMT-08:00", "time US/Alaska"]
+)
+def test_a_times_own_offset_is_taken_if_its_heading_agrees(tmp_path: Path, heading: str) -> None:
     assert read(tmp_path, f"{heading},0\n2026-08-01T06:30-08:00,1\n", depths_m=[0]) == [
         ("2026-08-01 14:30", 1)
     ]

@@ -57,7 +57,9 @@ def test_a_note_or_a_flag_needs_no_option(tmp_path, cells) -> None:
 
 def test_the_site_file_may_name_the_column_of_times(tmp_path, monkeypatch) -> None:
     camp = Camp(tmp_path, monkeypatch)
-    camp.site.write_text(ONE.replace("depths_m = [0, 0.5, 2]", 'columns = { T = 0 }\ntime_column = "b"'))
+    camp.site.write_text(
+        ONE.replace("depths_m = [0, 0.5, 2]", 'columns = { T = 0 }\nunit = "C"\ntime_column = "b"')
+    )
     camp.submit(0, "time,b,T\n2025-08-01T08:00Z,2025-08-01T03:00Z,1\n")
     camp.fly()
     assert camp.series() == {3: [1]}
@@ -109,7 +111,7 @@ def test_a_row_that_is_cut_anywhere_and_run_on_gives_no_wrong_value(tmp_path, ti
 )
 def test_a_loggers_message_is_no_other_header(tmp_path, line) -> None:
     lines = text_of(time=TRUE, T="1", U="2").splitlines(keepends=True)
-    found = read(tmp_path, "".join([*lines[:3], line, "\n", *lines[3:]]), TOLD)
+    found = read(tmp_path, "".join([*lines[:3], line, "\n", *lines[3:]]), TOLD._replace(ignored=["U"]))
     assert times_in(found) == TRUE and "line 4" in found.faults[0]
     with pytest.raises(UserError, match="line 4 is another header"):
         read(tmp_path, "".join([*lines[:3], "Zeit,Luft,Schnee\n", *lines[3:]]), TOLD)
@@ -195,7 +197,9 @@ def test_a_wind_that_turns_through_north_is_not_cut(tmp_path) -> None:
 def test_a_time_that_ends_its_line_and_is_cut_is_named(tmp_path) -> None:
     lines = text_of(T="1", time=[f"2025-08-2{day}T03:30:00-09:00" for day in DAYS]).splitlines()
     for end in range(2, len(lines[3])):
-        found = read(tmp_path, "\n".join([*lines[:3], lines[3][:end], *lines[4:], ""]), TOLD)
+        found = read(
+            tmp_path, "\n".join([*lines[:3], lines[3][:end], *lines[4:], ""]), TOLD._replace(zone=ZONE)
+        )
         assert len(found.rows) == 5 and "line 4" in found.faults[0], end
 
 
@@ -221,7 +225,8 @@ def test_an_id_of_eight_digits_is_no_date(tmp_path) -> None:
     ],
 )
 def test_summer_time_or_a_remark_needs_no_option(tmp_path, text) -> None:
-    assert not read(tmp_path, text, TOLD).faults
+    told = TOLD._replace(zone=None if "-08:00" in text else UTC, ignored=["U"])
+    assert not read(tmp_path, text, told).faults
 
 
 @pytest.mark.parametrize(

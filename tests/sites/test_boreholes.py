@@ -77,7 +77,7 @@ def test_a_record_outlives_its_mote_and_its_string(camp):
             f"mote = 4, from = {iso(2)}, columns = {{ t2 = 0, T1 = 3 }}",
         )
     )
-    file = table("T1,T2", {0: "1,2", 1: "3,4", 2: "5,6"})
+    file = table("T1,T2\n,°C,°C", {0: "1,2", 1: "3,4", 2: "5,6"})
     assert (
         "2 rows between 2025-08-01 01:00 and 2025-08-01 02:00 UTC are left out" in camp.submit(0, file).stderr
     )
@@ -93,8 +93,8 @@ def test_a_record_outlives_its_mote_and_its_string(camp):
 def test_a_file_need_only_fit_the_deployment_of_its_rows(camp):
     camp.site.write_text(
         deployed(
-            f"mote = 0, until = {iso(1)}, columns = {{ Old = 0 }}",
-            f"mote = 0, from = {iso(1)}, columns = {{ New = 0 }}",
+            f"mote = 0, until = {iso(1)}, columns = {{ Old = 0 }}, unit = 'C'",
+            f"mote = 0, from = {iso(1)}, columns = {{ New = 0 }}, unit = 'C'",
         )
     )
     camp.submit(0, table("Old", {0: 1}))
@@ -108,7 +108,7 @@ def test_a_file_need_only_fit_the_deployment_of_its_rows(camp):
 def test_two_loggers_of_one_borehole_merge_by_depth(camp):
     camp.site.write_text(
         deployed(
-            'mote = 0, logger = "upper", columns = [0]',
+            'mote = 0, logger = "upper", columns = [0], unit = "C"',
             'mote = 0, logger = "lower", columns = [9], unit = "F"',
         )
     )
@@ -133,9 +133,9 @@ def test_two_loggers_of_one_borehole_merge_by_depth(camp):
     ],
 )
 def test_a_file_that_does_not_fit_is_refused(camp, mote, header, options, mend):
-    camp.site.write_text(ONE + f'zone = "UTC-9"\nfrom = {iso(5)}')
+    camp.site.write_text(ONE + f'zone = "UTC-9"\nfrom = {iso(15)}')
     with pytest.raises(UserError, match=mend):
-        camp.submit(mote, table(header, {0: 1}), *options)
+        camp.submit(mote, table(header, {0: 1}).replace("Z,", "-09:00,"), *options)
     assert not camp.taken
 
 

@@ -5,7 +5,7 @@ import random
 import pytest
 
 from frostline.errors import UserError
-from frostline.sites.serials import serials_in
+from frostline.inputs.loggers.statements import serials_in
 from frostline.sites.site_file import read_site
 from tests.support.commands import frostline
 from tests.support.sites.camp import ONE, Camp, Killed, at, iso, table
@@ -273,6 +273,73 @@ def test_a_declared_serial_number_outranks_earlier_files(camp):
     assert len(camp.taken) == 2
 
 
+@pytest.mark.parametrize(
+    "edited",
+    [
+        CAMPBELL.replace('name = "Ridge"', 'name = "Crest"\nformerly = ["Ridge"]'),
+        CAMPBELL + 'logger = "first"',
+        CAMPBELL + correction("discard = true\nup_to_revision = 1"),
+        CAMPBELL.replace("T = 0", "T = 1"),
+    ],
+)
+@pytest.mark.parametrize("change", ["nothing else", "another user", "another copy of the site file"])
+def test_no_edit_and_no_other_user_makes_the_check_forget(camp, monkeypatch, edited, change):
+    camp.site.write_text(CAMPBELL)
+    camp.submit(0, toa5(101, 1))
+    if change == "another user":
+        monkeypatch.setenv("XDG_STATE_HOME", str(camp.folder / "other"))
+    elif change != "nothing else":
+        camp.site = camp.folder / "copy" / "site.toml"
+        camp.site.parent.mkdir()
+    camp.site.write_text(edited)
+    with pytest.raises(UserError, match=r"serial number 202, and earlier files .* were from 101"):
+        camp.submit(0, toa5(202, 2))
+    camp.submit(0, toa5(101, 3))
+    assert len(camp.taken) == 2
+
+
+def test_a_serial_number_that_cannot_be_noted_must_be_declared(camp):
+    camp.site.write_text(CAMPBELL)
+    camp.site.with_name("logger-serials").write_text("a file is in the folder's way")
+    with pytest.raises(UserError, match='add `serial = "101"`'):
+        camp.submit(0, toa5(101, 1))
+    camp.site.write_text(CAMPBELL + 'serial = "101"')
+    camp.submit(0, toa5(101, 1))
+    assert len(camp.taken) == 1
+
+
+@pytest.mark.parametrize("declared", ["", 'serial = "101"'])
+@pytest.mark.parametrize("cut", [0, 1, 3, 12])
+def test_another_loggers_download_is_found_anywhere_in_a_file(camp, declared, cut):
+    camp.site.write_text(CAMPBELL + declared)
+    own = "".join(toa5(101, hour) for hour in range(5))
+    with pytest.raises(UserError, match=r"serial numbers? (101 and )?202"):
+        camp.submit(0, own[: len(own) - cut] + toa5(202, 6), "--skip-bad-rows")
+    assert not camp.taken
+
+
+def test_only_the_headings_that_are_read_name_the_logger(camp):
+    text = f"time,Temp (°C) #1111,Temp (°C) #2222\n{iso(1)},1,2\n"
+    described = 'columns = { "Temp (°C) #1111" = 0 }\nignore = ["Temp (°C) #2222"]\nserial = '
+    camp.site.write_text(ONE.replace("depths_m = [0, 0.5, 2]", described + '"2222"'))
+    with pytest.raises(UserError, match="serial number 1111"):
+        camp.submit(0, text)
+    camp.site.write_text(ONE.replace("depths_m = [0, 0.5, 2]", described + '"1111"'))
+    camp.submit(0, text)
+    assert len(camp.taken) == 1
+
+
+def test_two_boreholes_that_take_one_heading_do_not_share_a_file(camp):
+    borehole = '[[borehole]]\nname = "{}"\nevery = "1h"\ndeployment = [{{ mote = 0, columns = {{ {} }} }}]\n'
+    text = table("T1,T2\n,°C,°C", {0: "1,2"})
+    camp.site.write_text(borehole.format("Shallow", "T1 = 1") + borehole.format("Deep", "T1 = 5, T2 = 9"))
+    with pytest.raises(UserError, match="the description lacks `T2`"):
+        camp.submit(0, text, "--for", "Shallow")
+    camp.site.write_text(borehole.format("Shallow", "T1 = 1") + borehole.format("Deep", "T2 = 9"))
+    camp.submit(0, text, "--for", "Shallow")
+    assert len(camp.taken) == 1
+
+
 def test_the_serial_number_of_a_file_that_was_refused_does_not_count(camp):
     camp.site.write_text(CAMPBELL)
     with pytest.raises(UserError, match="skip-bad-rows"):
@@ -292,6 +359,9 @@ def test_the_serial_number_of_a_file_that_was_refused_does_not_count(camp):
         ("Logger: #A10203 'STRING' - Expander for GP5W", {"A10203"}),
         ("<LOGGER: $a10203>", {"A10203"}),
         ("RBR XR-420  6.20 010203 (Windows: 6.13)", {"10203"}),
+        ('"TOA5";"North";"CR300";"4711";"OS"', {"4711"}),
+        ('"Serial Number:2222"', {"2222"}),
+        ("Logger S/N,A77,Sensor serial number,12", {"A77"}),
         ("Logger time   25/12/02 08:00:00", set()),
         ("time,0,0.5", set()),
     ],

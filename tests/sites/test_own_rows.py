@@ -88,7 +88,7 @@ def test_old_profiles_do_not_join_a_borehole_that_their_motes_records_deny(tmp_p
 
 
 def test_a_bad_row_is_named_by_its_own_deployment_and_by_no_other(camp):
-    old, new = "columns = { T1 = 0 }", "columns = { T1 = 0, T2 = 1 }"
+    old, new = 'columns = { T1 = 0 }\nunit = "C"', 'columns = { T1 = 0, T2 = 1 }\nunit = "C"'
     first = ONE.replace("depths_m = [0, 0.5, 2]", old)
     camp.site.write_text(
         f"{first}until = {iso(1)}\n[[borehole.deployment]]\nmote = 0\nfrom = {iso(1)}\n{new}"

@@ -116,19 +116,22 @@ class LoggerFile:
             if not error.fault or (skip_bad_rows and error.has_rows):
                 also = ""
             raise UserError(f"{error}{also}") from error
-        if (faults := self._logged.faults) and not skip_bad_rows:
+        if (faults := self._logged.errors) and not skip_bad_rows:
             others = f" (and {len(faults) - 1:,} more)" if len(faults) > 1 else ""
             rest = ". --skip-bad-rows takes the other rows" if self._logged.rows else ""
             raise UserError(f"{faults[0]}{others}{rest}")
         if not follow:
             self._logged.require_rows(path)
             self._tell_of_the_file()
+        self._logged.accept()
         if again:
             self.taken.withdraw(self._payloads())
         self._is_again = again
 
     def read(self, path: Path, lines: list[str]) -> Logged:
-        return self._logged if lines == self._lines else self._read(path, lines)
+        logged = self._logged if lines == self._lines else self._read(path, lines)
+        logged.accept()
+        return logged
 
     @property
     def is_cut(self) -> bool:

@@ -138,11 +138,11 @@ def logger_file(
     )
     if of_csv["site"]:
         from frostline.sites.logger_rows import SiteLogger
+        from frostline.sites.serials import SerialNotes
         from frostline.sites.versions import read_and_copy
 
-        logger = SiteLogger(
-            read_and_copy(of_csv["site"]), mote[-1], of_csv["station"], told, taken, of_csv["again"]
-        )
+        site, notes = read_and_copy(of_csv["site"]), SerialNotes(of_csv["site"], record_for(*mote))
+        logger = SiteLogger(site, mote[-1], of_csv["station"], told, taken, of_csv["again"], notes)
     return LoggerFile(
         given_or_shipped(path),
         depths_m,

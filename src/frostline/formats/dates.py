@@ -12,7 +12,7 @@ _YEARS = range(1900, 2201)  # beyond them is a slip of the hand, and near 9999 t
 _ROUNDING_HOURS = 1e-5  # by which a file or a report may have put a whole minute too early
 _ISO_TIME = re.compile(
     r"\d{4}-?(\d\d-?\d\d|W\d\d(-?\d)?)"
-    r"([Tt _]\d\d(:?\d\d(:?\d\d([.,]\d+)?)?)? ?(Z|[+-]\d\d(:?\d\d){0,2})?)?"
+    r"([Tt _]\d\d(?!-)(:?\d\d(:?\d\d([.,]\d+)?)?)? ?(Z|[+-]\d\d(:?\d\d){0,2})?)?"
 )
 
 
@@ -59,8 +59,8 @@ def minute_of(time: datetime) -> str:
 def parse_time(text: str) -> datetime:
     """Parse an ISO 8601 time strictly, or raise `ValueError`.
 
-    Python's own parser takes 06.30 and 06:00.5 for 06:00, and the zone of 2026-08-01-09:00 for its time of
-    day.
+    Python's own parser takes 06.30 and 06:00.5 for 06:00, the minutes of 06-00 for a zone, and the zone of
+    2026-08-01-09:00 for its time of day.
     """
     if not _ISO_TIME.fullmatch(text):
         raise ValueError(f"{text!r} is no time")

@@ -7,7 +7,9 @@ A *record* is one row of a logger's values. A *deployment* is one logger's time 
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from datetime import datetime
+from functools import partial
 from itertools import combinations, zip_longest
+from math import copysign
 from pathlib import Path
 from statistics import median_high
 from typing import TypeVar
@@ -16,6 +18,7 @@ import numpy as np
 
 from frostline.errors import UserError
 from frostline.formats.dates import minute_of
+from frostline.inputs.loggers.description import bare
 from frostline.inputs.loggers.profiles import (
     Logged,
     LoggedRow,
@@ -52,12 +55,10 @@ class SiteLogger:
         told: Told,
         taken: Taken | None = None,
         again: bool = False,
+        notes: serials.SerialNotes | None = None,
     ) -> None:
-        self._taken, self._is_again = taken or Taken(), again
-        deployed = site.by_mote.get(mote, [])
-        self._of_others = {
-            name for _, one in deployed if isinstance(one.columns, dict) for name in one.columns
-        }
+        self._taken, self._is_again, self._notes = taken or Taken(), again, notes
+        self._deployed = deployed = site.by_mote.get(mote, [])
         chosen = [(station, one) for station, one in deployed if {station.name, one.logger} >= set(names)]
         if not chosen:
             of = "".join(f" of {name!r:.70}" for name in names)
@@ -110,7 +111,8 @@ class SiteLogger:
             raise failures[self._deployments[-1]]
         rows: dict[int, LoggedRow] = {}
         times: dict[int, datetime] = {}  # of each line that any deployment makes out
-        used = []
+        used: list[Values] = []
+        noting: list[Callable[[], None]] = []
         for one, values in read.items():
             its_own = self._packed(path, one, values)
             if twice := rows.keys() & its_own:
@@ -121,7 +123,10 @@ class SiteLogger:
             times |= {line: time for time, line, _ in values.rows}
             if its_own:
                 used.append(values)
-                self._require_its_logger(path, text, one, min(its_own.items())[1].payload)
+                values.notes.extend(serials.check(path, values.serials, self._station, one))
+                if self._notes and not one.serial and (stated := set.union(*values.serials)):
+                    self._notes.require_as_before(path, stated, self._station, one)
+                    noting.append(partial(self._notes.add, path, stated, self._station, one))
         every_time = dict(times)
         for told, values in ways if failures else ():
             with suppress(UserError):  # lines that are empty for one deployment may be another's
@@ -152,22 +157,34 @@ class SiteLogger:
         )
         if left_out:
             notes.append(self._name_left_out(path, left_out))
+
+        def accept() -> None:
+            for note in noting:
+                note()
+
         return Logged(
             [rows[line] for line in sorted(rows)],
             [faults[line] for line in sorted(faults)],
             next(cuts, ""),
             notes,
             notes[-1] if left_out else "",
+            accept=accept,
         )
 
-    def _require_its_logger(self, path: Path, text: list[str], one: Deployment, first: bytes) -> None:
-        if not (found := serials.serials_in(text)):
-            return
-        named = f"{self._station.name} on mote {one.mote}" + f" ({one.logger})" * bool(one.logger)
-        if one.serial:
-            serials.require_declared(path, found, one.serial, named)
-        elif note := self._taken.note_beside(f"serial-{self._station.layout(one):08x}"):
-            serials.require_as_before(path, found, named, note, first, self._taken.get)
+    def _headings_of_others(self, own: Deployment) -> set[str]:
+        """The headings that the mote's other deployments may take from the same file as `own` does.
+
+        Two stations that both take a column of one heading have a file each.
+        """
+        taken, names = set(map(bare, _headings_of(own))), set[str]()
+        for station, one in self._deployed:
+            if (
+                one.logger == own.logger
+                if station is self._station
+                else (taken.isdisjoint(map(bare, _headings_of(one))))
+            ):
+                names.update(_headings_of(one))
+        return names
 
     def _name_left_out(self, path: Path, times: Sequence[datetime]) -> str:
         return (
@@ -189,7 +206,7 @@ class SiteLogger:
             ignored=(*(given.ignored or ()), *one.ignored) if one.ignored is not None else given.ignored,
             in_site_file=True,
             depths_m=one.channels if self._station.kind == "borehole" else (),
-            of_others=self._of_others,
+            of_others=self._headings_of_others(one),
             field_units={name: field.unit for name, field in fields.items() if isinstance(name, str)},
             trust_units=one.trust_units,
             codes={channel: field.error_codes for channel, field in fields.items()},
@@ -248,11 +265,14 @@ class SiteLogger:
         return payloads
 
     def _without_vast_codes(self, channels: list[Channel], cells: list[float | None]) -> list[float | None]:
-        """The cells, with None for any error code too large for a record, so that it costs no other value."""
+        """The cells, with a stand-in for any error code that is too large for a record.
+
+        A borehole's becomes the nearest number that fits, which is an error code too. A field's becomes None.
+        """
         is_a_borehole = self._station.kind == "borehole"
         limit = records.PROFILE_VALUE_MAX if is_a_borehole else 10**records.DIGITS_MAX
         return [
-            None
+            (copysign(limit - 1, cell) if is_a_borehole else None)
             if cell
             and abs(cell) >= limit
             and (is_a_borehole or cell in self._station.fields[channel].error_codes)
@@ -273,6 +293,10 @@ class SiteLogger:
         with suppress(ValueError):
             return records.pack_profiles(values_c)
         return []
+
+
+def _headings_of(deployment: Deployment) -> list[str]:
+    return list(deployment.columns) if isinstance(deployment.columns, dict) else []
 
 
 def _without_noise(value: float | None, median: float) -> float | None:

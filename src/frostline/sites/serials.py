@@ -1,72 +1,102 @@
-"""Reading loggers' serial numbers from their files, so that a replaced logger is not mistaken for the old
-one.
+"""Checking a file's serial number, so that another logger is not mistaken for a deployment's own.
 
 A *deployment* is one logger's time on one mote, as the site file declares it.
 """
 
-import re
-from collections.abc import Callable, Sequence
+import hashlib
 from contextlib import suppress
 from pathlib import Path
 
 from frostline.errors import UserError
+from frostline.inputs.loggers.statements import plain
+from frostline.sites.stations import Deployment, Station
 
-_HEAD_LINES = 10
-_SERIAL = re.compile(
-    r"""\A\W{0,2}TOA5"?,(?:"[^"]*"|[^",]*),[^,]*,"?(\w+)  # Campbell: after the station's name and the model
-    | \bLGR\ S/N:\ (\w+)  # HOBO
-    | \A\W{0,2}(?i:logger):\ [\#$](\w+)  # GeoPrecision
-    | \A\W{0,2}RBR\ \S+\ +[\d.]+\ +(\d+)  # RBR: after the model and its firmware
-    """,
-    re.VERBOSE,
-)
+NOTES = "logger-serials"  # a folder beside the site file
 
 
-def serials_in(lines: Sequence[str]) -> set[str]:
-    """The serial numbers that a file's first lines state.
+def check(path: Path, serials: list[set[str]], station: Station, one: Deployment) -> list[str]:
+    """Raise `UserError` if a file is of several loggers' downloads, or not of the declared logger.
 
-    There is one or none, unless the file joins the data of several HOBO loggers.
+    `serials` are those of the columns' headings, and those of all other text. Returns any note for the user.
     """
-    matches = (match for line in lines[:_HEAD_LINES] for match in _SERIAL.finditer(line))
-    return {_plain("".join(match.groups(""))) for match in matches} - {""}
-
-
-def _plain(serial: str) -> str:
-    return serial.upper().lstrip("0")
-
-
-def require_declared(path: Path, found: set[str], declared: str, deployment: str) -> None:
-    if _plain(declared) not in found:
+    headed, others = serials
+    if one.serial and (strange := (headed | others) - {plain(one.serial)}):
         raise UserError(
-            f"{path} is from the logger with serial number {min(found)}, and the site file has"
-            f" {declared} for {deployment}; check --for, or add a deployment for this logger"
+            f"{path} has rows from the logger with serial number {min(strange)}, and the site file has"
+            f" {one.serial} for {_name(station, one)}; check --for, or add a deployment for this logger"
         )
+    if len(others) > 1:
+        raise UserError(
+            f"{path} joins the downloads of the loggers with serial numbers"
+            f" {' and '.join(sorted(others)):.200}; give each as a file of its own"
+        )
+    is_unchecked = bool(one.serial) and not headed | others
+    return [f"{path}: it states no serial number, so it is not checked against {one.serial}"] * is_unchecked
 
 
-def require_as_before(
-    path: Path,
-    found: set[str],
-    deployment: str,
-    note: Path,
-    first: bytes,
-    is_taken: Callable[[bytes], object],
-) -> None:
-    """Raise `UserError` if the serial numbers differ from those of this deployment's earlier files.
+class SerialNotes:
+    """The serial numbers in the earlier files of each deployment of one mote that declares none.
 
-    If there was no such file, this one is noted in `note`. The note has the file's `first` payload, so that a
-    file which the mote never took does not count.
+    A note is kept beside the `site` file, where every user finds it. A copy beside the user's `record` of
+    the mote's rows holds for any other copy of the site file.
     """
-    with suppress(OSError, ValueError):
-        payload, *before = note.read_text("utf-8").split()
-        if before and is_taken(bytes.fromhex(payload)):
-            if found.isdisjoint(before):
-                raise UserError(
-                    f"{path} is from the logger with serial number {min(found)}, and earlier files for"
-                    f" {deployment} were from {before[0]}. If the logger was replaced, end that deployment"
-                    " with `until`, add another, and give each a `logger` label. If this is the right"
-                    f' logger, add `serial = "{min(found)}"` to the deployment'
-                )
-            return
-    with suppress(OSError):  # `Taken` reports a folder that cannot be written
+
+    def __init__(self, site: Path, record: Path) -> None:
+        self._shared, self._own = site.absolute().with_name(NOTES) / record.name, record
+
+    def require_as_before(self, path: Path, found: set[str], station: Station, one: Deployment) -> None:
+        """Raise `UserError` if earlier files had other numbers, under any name or label of the deployment."""
+        labels = one.logger, *one.formerly
+        keys = [_key(name, label) for name in (station.name, *station.formerly) for label in labels]
+        notes = [_note(beside, key) for key in keys for beside in (self._shared, self._own)]
+        # Release 0.6.0 named a note after the layout of the deployment's records.
+        layouts = (layout for layout, origin in station.origins.items() if origin.logger in labels)
+        notes += (_note(self._own, f"{layout:08x}") for layout in layouts)
+        if (before := next(filter(None, map(_serials_in, notes)), None)) and not found <= before:
+            raise UserError(
+                f"{path} is from the logger with serial number {min(found - before)}, and earlier files for"
+                f" {_name(station, one)} were from {min(before)}. If the logger was replaced, end that"
+                " deployment with `until`, add another, and give each a `logger` label. If this is the right"
+                f' logger, add `serial = "{min(found - before)}"` to the deployment'
+            )
+
+    def add(self, path: Path, found: set[str], station: Station, one: Deployment) -> None:
+        """Note the numbers of a file that is about to go in, or raise `UserError` if no other user could
+        learn of them.
+        """
+        key = _key(station.name, one.logger)
+        with suppress(OSError):  # `Taken` reports a state folder that cannot be written
+            _write(_note(self._own, key), found)
+        try:
+            _write(_note(self._shared, key), found)
+        except OSError as error:
+            raise UserError(
+                f"{path} is from the logger with serial number {min(found)}, which cannot be noted in"
+                f" {self._shared.parent}: {error.strerror}. If it is the right logger, add"
+                f' `serial = "{min(found)}"` to the deployment of {_name(station, one)}'
+            ) from error
+
+
+def _name(station: Station, one: Deployment) -> str:
+    return f"{station.name} on mote {one.mote}" + f" ({one.logger})" * bool(one.logger)
+
+
+def _key(name: str, label: str) -> str:
+    return hashlib.blake2b(repr((name, label)).encode(), digest_size=8).hexdigest()
+
+
+def _note(beside: Path, key: str) -> Path:
+    return beside.with_suffix(f".serial-{key}.txt")
+
+
+def _serials_in(note: Path) -> set[str]:
+    """The numbers in a note, which follow one word of its own."""
+    with suppress(FileNotFoundError, NotADirectoryError, PermissionError):
+        return set(note.read_text("utf-8", "replace").split()[1:])
+    return set()
+
+
+def _write(note: Path, serials: set[str]) -> None:
+    if not _serials_in(note):
         note.parent.mkdir(parents=True, exist_ok=True)
-        note.write_text(" ".join([first.hex(), *sorted(found)]), "utf-8")
+        note.write_text(" ".join(["serials", *sorted(serials)]), "utf-8")

@@ -13,16 +13,24 @@ from typing import NamedTuple
 
 from frostline.errors import UserError
 from frostline.formats.probe import MEASURED_C_MAX, name_depths
-from frostline.inputs.loggers.columns import depth_in, is_housekeeping, steps_of_depths, value_in
+from frostline.inputs.loggers.columns import (
+    depth_in,
+    is_housekeeping,
+    is_of_the_logger,
+    may_be_a_height,
+    steps_of_depths,
+    value_in,
+)
 from frostline.inputs.loggers.description import Told, bare, named, quoted
 from frostline.inputs.loggers.labels import Labels, has_words, is_a_label
-from frostline.inputs.loggers.table import HEADER, Table
+from frostline.inputs.loggers.table import HEADER, OF_TIME, Table
 from frostline.inputs.loggers.time_columns import timelike
 from frostline.inputs.loggers.titles import ask_about_parts, fahrenheit_in, lengths_in
 from frostline.inputs.loggers.units import (
     LENGTHS,
     TEMPERATURES,
     is_a_unit,
+    is_no_temperature,
     letters_in,
     names_another_unit,
     stated_units,
@@ -30,8 +38,13 @@ from frostline.inputs.loggers.units import (
 )
 
 _OF_CHANNELS = re.compile(
-    r"(ch|channel|kanal|sensor|thermistor|node|port|serial)s?[\W_]*(id|n[or]|number)?\W*"
+    r"(ch|channel|kanal|sensor|thermistor|node|port|serial|offset|gain|correction)s?"
+    r"[\W_]*(id|n[or]|number)?\W*"
 )
+_OF_DEPTHS = re.compile(r"\W*(depth|tiefe|profondeur)", re.IGNORECASE)
+# The headings of the times in Frostline's, tsp's, PERMOS's and GTN-P's tables, which are defined as in °C.
+_HEADS_A_LAYOUT = re.compile(r"time(stamp)?(?![a-z])|date/depth", re.IGNORECASE)
+_LONG_LAYOUT = re.compile(r"(time|timestamp|date),depth,temperature(_in_ground)?")
 _WARMEST_C = 20  # of the median of a borehole's values. Frozen ground is at about 30 °F
 _DEEPEST_BARE_M = 30
 _KELVIN = 200, 340  # of any ground
@@ -88,14 +101,20 @@ def _numbers_are_depths(table: Table) -> bool:
     """Whether headings that are plain numbers are depths.
 
     They may number the sensors instead. That is assumed if the table's corner says `Channel`, or if they run
-    1, 2, 3 and another row gives depths.
+    1, 2, 3 and another row gives depths. Below a line that heads the times, they may be offsets or the like.
     """
-    if _OF_CHANNELS.fullmatch(table.headings[table.date].lower()):
+    corner = table.headings[table.date]
+    if _OF_CHANNELS.fullmatch(corner.lower()):
+        return False
+    worded = (cells for cells in table.beside[:1] if not any(one[:1].isdecimal() for one in cells))
+    if any(OF_TIME.search(cells[table.date]) for cells in worded) and not (
+        OF_TIME.search(corner) or _OF_DEPTHS.match(corner)
+    ):
         return False
     own = {at: number for at, one in enumerate(table.headings) if (number := value_in(one)) is not None}
     if len(own) < 2 or any(b != a + 1 for a, b in pairwise(own.values())):
         return True
-    rows = (cells for cells in table.beside if re.match(r"\W*(depth|tiefe|profondeur)", cells[0], re.I))
+    rows = (cells for cells in table.beside if _OF_DEPTHS.match(cells[0]))
     return not any(depth_in(cells[at]) not in (None, number) for cells in rows for at, number in own.items())
 
 
@@ -104,7 +123,7 @@ def chosen(table: Table, offers: list[Channel], told: Told, questions: list[str]
     has_an_order = all(one.has_an_order for one in offers)
     fits = has_an_order and len(told.depths or ()) == len(offers)
     if told.by_heading is not None:
-        channels = _by_name(table, offers, told, questions)
+        channels = _by_name(table, offers, told)
     elif told.depths is not None and fits:
         given = zip(offers, told.depths, strict=True)
         channels = [one._replace(depth_m=round(depth, 4)) for one, depth in given if depth is not None]
@@ -115,6 +134,8 @@ def chosen(table: Table, offers: list[Channel], told: Told, questions: list[str]
     for one in channels:
         if told.ignores(one.name):
             questions.append(f"`{one.name:.60}` cannot be ignored while it is read")
+    if told.by_heading is not None or (told.in_site_file and told.ignored is not None):
+        _ask_about_other_columns(table, offers, channels, told, questions)
     if told.field_units:
         return channels
     counts, cause, depths_m = Counter(one.depth_m for one in channels), "", told.depths_m
@@ -122,6 +143,11 @@ def chosen(table: Table, offers: list[Channel], told: Told, questions: list[str]
     doubts = [text for text in table.other_text() if numbers and lengths_in(text, numbers)]
     # No other unit could turn a file's numbers into just those that its own deployment lists in metres.
     is_described = told.depths is not None or (told.in_site_file and counts.keys() == set(depths_m))
+    heights = [one for one in channels if one.depth_m is not None and may_be_a_height(one.name)]
+    is_given = told.depths is not None or told.by_heading is not None
+    if is_given or (is_described and len(heights) == len(channels)):
+        heights = []
+    channels = [one._replace(depth_m=None) if one in heights else one for one in channels]
     if numbers & {value_in(one.name) for one in channels}:
         ask_about_parts(table.titles, lambda title: lengths_in(title, numbers), "unit of depth", questions)
     if told.depths is not None and not has_an_order:
@@ -134,6 +160,9 @@ def chosen(table: Table, offers: list[Channel], told: Told, questions: list[str]
         channels = [one._replace(depth_m=None) if one.is_bare else one for one in channels]
     elif unknown := [one.name for one in channels if one.depth_m is None]:
         cause = f"`{unknown[0]:.60}` names no depth"
+        cause += ", since its length may be a height in the air" * any(
+            one.name == unknown[0] for one in heights
+        )
     elif told.depths is None and _may_be_centimetres(channels, depths_m):
         cause = "its depths name no unit, and could be centimetres"
         channels = [one._replace(depth_m=None) for one in channels]
@@ -142,7 +171,7 @@ def chosen(table: Table, offers: list[Channel], told: Told, questions: list[str]
     elif twice := [depth for depth, count in counts.items() if count > 1]:
         cause = f"it has two columns for {twice[0]:g} m"
     if cause:
-        questions.append(f"{cause}{_how_to_give_depths(channels, offers, told)}")
+        questions.append(f"{cause}{_how_to_give_depths(table, offers, told)}")
     return channels
 
 
@@ -156,56 +185,65 @@ def _may_be_centimetres(channels: list[Channel], depths_m: Sequence[float]) -> b
     return all(one / 100 in depths_m for one in numbers) if depths_m else max(numbers) > _DEEPEST_BARE_M
 
 
-def _how_to_give_depths(channels: list[Channel], offers: list[Channel], told: Told) -> str:
+def _how_to_give_depths(table: Table, offers: list[Channel], told: Told) -> str:
     whose = "deployment" if told.in_site_file else "survey"
     known = f", and the {whose}'s depths are {name_depths(told.depths_m)}" if told.depths_m else ""
     names = [one.name for one in offers if not (one.has_words or told.ignores(one.name))]
+    others = [name for name in other_values(table, offers) if not told.ignores(name)]
     if told.in_site_file:
         return (
-            f"{known}, so check that it is this borehole's file, and have each of {named(names)} in the site"
-            " file's `columns` or `ignore`"
+            f"{known}, so check that it is this borehole's file, and have each of {named(names + others)} in"
+            " the site file's `columns` or `ignore`"
         )
-    by_name = quoted("column", (f"{name}=METRES" for name in names))
+    by_name = quoted("column", [*(f"{name}=METRES" for name in names), *(f"{name}=-" for name in others)])
     in_turn = f", or give --depths with the metres of {named([one.name for one in offers])} in turn"
     has_an_order = all(one.has_an_order for one in offers)
     in_turn *= has_an_order
     return f"{known}, so give each column's depth, as in {by_name} with - to leave one out{in_turn}"
 
 
-def _by_name(table: Table, offers: list[Channel], told: Told, questions: list[str]) -> list[Channel]:
-    """The channels that the description names by their headings. A column that it does not name may raise a
-    question.
-
-    - If the description has `ignore`, it claims to be complete, so any other column of values is refused.
-    - Otherwise only what looks like a further sensor of the same string is refused: a column whose heading
-      states a depth, or is like another's, as `T_3` is like `T1`.
-    """
-    given_as = "`columns` in the site file" if told.in_site_file else "--column"
+def _by_name(table: Table, offers: list[Channel], told: Told) -> list[Channel]:
+    """The channels that the description names by their headings."""
     places, channels = {bare(one.name): one.place for one in offers}, []
     for name, its in (told.by_heading or {}).items():
-        place = places[bare(name)] if bare(name) in places else table.place_of(name, given_as)
+        place = places[bare(name)] if bare(name) in places else table.place_of(name, _given_as(told))
         channels.append(
             Channel(name, place, None, its) if isinstance(its, str) else Channel(name, place, its)
-        )
-    declared = set(map(bare, [*(told.by_heading or ()), *told.of_others, *(told.ignored or ())]))
-    strings = {_letters_of(one.name) for one in channels}
-    undeclared = [
-        one.name
-        for one in offers
-        if bare(one.name) not in declared
-        and not one.has_words
-        and (told.ignored is not None or one.depth_m is not None or _letters_of(one.name) in strings)
-    ]
-    if undeclared:
-        questions.append(
-            f"the description lacks {named(undeclared)}, so add each to {given_as}, or leave it out with"
-            f" {told.option('ignore')}, as in {quoted('ignore', undeclared)}"
         )
     return channels
 
 
-def _letters_of(name: str) -> str:
-    return re.sub(r"[\W\d_]", "", bare(name))
+def _given_as(told: Told) -> str:
+    return "`columns` in the site file" if told.in_site_file else "--column"
+
+
+def other_values(table: Table, offers: list[Channel]) -> list[str]:
+    """The columns of numbers that are not among `offers`, but for times, labels and the logger's own."""
+    passed = {*timelike(table), *(one.place for one in offers)}
+    if any(one.name != table.names[one.place] for one in offers):
+        return []  # it has a row for each depth, so no other column can be a sensor
+    return [
+        name
+        for at, name in enumerate(table.names)
+        if at not in passed
+        and name
+        and not (is_of_the_logger(name) or is_a_label(table, at))
+        and table.has_numbers(at)
+    ]
+
+
+def _ask_about_other_columns(
+    table: Table, offers: list[Channel], channels: list[Channel], told: Told, questions: list[str]
+) -> None:
+    """Add a question if the file has a column of values that its description neither takes nor ignores."""
+    declared = set(map(bare, [*(one.name for one in channels), *told.of_others, *(told.ignored or ())]))
+    unnamed = [one for one in offers if bare(one.name) not in declared and told.depths is None]
+    names = [one.name for one in unnamed if not one.has_words and table.has_numbers(one.place)]
+    if undeclared := names + [one for one in other_values(table, offers) if bare(one) not in declared]:
+        questions.append(
+            f"the description lacks {named(undeclared)}, so add each to {_given_as(told)}, or leave it out"
+            f" with {told.option('ignore')}, as in {quoted('ignore', undeclared)}"
+        )
 
 
 def temperature_units(
@@ -213,7 +251,8 @@ def temperature_units(
 ) -> list[str | None]:
     """The unit of each channel, as C, F or K, or None while that is an open question.
 
-    With no word of a unit the values are in °C, unless their size or any other text leaves a doubt.
+    With no word of a unit the values are in °C only in a layout that is defined so, and only if neither their
+    size nor any other text leaves a doubt.
     """
     letters = letters_in([table.headings[one.place] for one in channels])
     stated = [
@@ -225,6 +264,16 @@ def temperature_units(
     others = {unit: one.name for unit, one in zip(clear, channels, strict=True) if unit}
     if None in clear:
         ask_about_parts(table.titles, fahrenheit_in, "unit", questions)
+    for one, its in zip(channels, stated, strict=True):
+        if unfit := [words for words in its.values() if is_no_temperature(words)]:
+            questions.append(
+                f"`{one.name:.60}` is in {unfit[0]:.30}, and only temperatures in °C, °F or K can be read, so"
+                " check that this is the right table, or leave that column out"
+            )
+            return [None] * len(channels)
+        if len(both := sorted(its.keys() & TEMPERATURES)) > 1:
+            questions.append(f"`{one.name:.60}` has the units {' and '.join(both)}, so correct the wrong one")
+            return [None] * len(channels)
     if told.unit:
         is_for_the_rest = None in clear and told.unit in {"C", *others}
         for unit in [] if is_for_the_rest else sorted(others.keys() - {told.unit})[:1]:
@@ -254,9 +303,22 @@ def temperature_units(
     is_open = any(one.depth_m is None for one in channels)
     if any(_are_too_warm(table, some) for some in ([[one] for one in unstated] if is_open else [unstated])):
         doubts.append("it states no unit, and its values are too high for frozen ground in °C")
+    if unstated and not _is_defined_in_celsius(table, channels):
+        doubts.append(f"`{table.names[unstated[0].place]:.60}` states no unit")
     if doubts:
         questions.append(f"{doubts[0]}, so give {told.option('unit')} C, F or K")
     return [one or (None if doubts else "C") for one in clear]
+
+
+def _is_defined_in_celsius(table: Table, channels: list[Channel]) -> bool:
+    """Whether the table is laid out as RBR's, or as Frostline's, tsp's, PERMOS's or GTN-P's."""
+    corner, headings = table.headings[table.date], {table.headings[one.place] for one in channels}
+    if table.lines[0].startswith("RBR"):
+        return all(one.startswith(("Temp", "Channel")) for one in headings)
+    if "depth" in table.headings and _LONG_LAYOUT.fullmatch(",".join([corner, "depth", *headings])):
+        return True
+    are_numbers = all(value_in(one) is not None for one in headings)
+    return are_numbers and bool(_HEADS_A_LAYOUT.match(corner)) and not table.is_toa5
 
 
 def _is_a_number(table: Table, channel: Channel) -> bool:

@@ -14,11 +14,14 @@ METRES = {"m": 1, "cm": 0.01, "mm": 0.001, "ft": 0.3048, "in": 0.0254}
 _WORDS = r"(?:soil|ground|temp(?:erature)?|t[sg]?|[sg]t|depth|at|avg|mean|smp)"
 # A fraction or a sign must follow a separator: R writes `T1 5m` as `T1.5m`, and `T-5m` may be either side.
 _DEPTH = re.compile(
-    rf"(?:{_WORDS}[ _]*)*[(\[]?"
+    rf"(?!at[_\d])(?:{_WORDS}[ _]*)*[(\[]?"  # `AT_2m` is the air's temperature
     r"(?P<number>(?<![a-z])\d+[.,]\d+|^-\d+(?:[.,]\d+)?|0|[1-9]\d*|\d+(?=[ _]?[cm]m))"
     rf"[ _]?[(\[]?(?P<unit>[cm]?m|ft|in)[)\]]?(?:[ _]+{_WORDS})*"
 )
-_BARE_DEPTH = re.compile(r"-?\d*[.,]?\d+(e[-+]\d+)?")
+_BARE_DEPTH = re.compile(r"-?(\d*[.,])?\d+(e[-+]\d+)?")
+_DEPTH_CHARACTERS_MAX = 80  # of a heading that states one. Longer text would make `_DEPTH` slow
+_OF_THE_GROUND = re.compile(r"soil|ground|depth|(?<![a-z])(t[sg]|[sg]t)(?![a-z])")
+_OF_ANY_TEMPERATURE = re.compile(r"temp|(?<![a-z])a?t")
 _LABEL = re.compile(r"LBL: ([^,)]*(?:,\d+[^,)]*)?)")  # HOBO's
 _OF_DEPTHS = re.compile(r"(?:depth|tiefe|profondeur)[sn]?(.*)", re.IGNORECASE)
 _MISSING = re.compile(
@@ -35,9 +38,15 @@ _HOUSEKEEPING = re.compile(
     r"|\brh\b|%|^dew|lux\b|^intensity|^(pres|cond)\b"
     r"|(?<![a-z])(std?(ev|dev)|std|sd)(?![a-z])"
 )
-_OPTIONAL = re.compile(
-    r"^$|^#?hk|note|comment|remark|flag|event|coupler|host conn|^st(opp|art)ed|end of file|^button|batt\b"
+_OF_THE_LOGGER = re.compile(
+    r"(#|no\.?|nr\.?|record|recnbr|index|id|line|unnamed: 0)( \(.*)?$"
+    r"|#?hk-|(ptemp|panel|bat|batt|battery|batterie|battv|battvolt)(?![a-z])"
 )
+_OF_NOTES = re.compile(
+    r"$|(notes?|comments?|remarks?|events?)$|coupler|host conn|st(opp|art)ed|end of file|button"
+    r"|(good|bad) batt"
+)
+_OF_FLAGS = re.compile(r"(?<![a-z])(flags?|quality|q[ac]|qaqc|status)(?![a-z])|^number_of_obs")
 
 
 def is_housekeeping(heading: str) -> bool:
@@ -45,9 +54,18 @@ def is_housekeeping(heading: str) -> bool:
     return bool(_HOUSEKEEPING.search(heading.lower()))
 
 
-def is_optional(heading: str) -> bool:
-    """Whether this heading is of notes or events. Loggers and people may end a row before such a column."""
-    return bool(_OPTIONAL.search(heading.lower()))
+def is_of_the_logger(heading: str) -> bool:
+    """Whether this heads a record counter, a battery or the logger's own temperature."""
+    return bool(_OF_THE_LOGGER.match(heading.lower()))
+
+
+def is_of_notes(heading: str) -> bool:
+    """Whether this heading is empty, or is of notes or of one of HOBO's events."""
+    return bool(_OF_NOTES.match(heading.lower()))
+
+
+def is_of_flags(heading: str) -> bool:
+    return bool(_OF_FLAGS.search(heading.lower()))
 
 
 def depth_in(heading: str, bare_m: float | None = 1) -> float | None:
@@ -55,8 +73,8 @@ def depth_in(heading: str, bare_m: float | None = 1) -> float | None:
 
     A bare number is in units of `bare_m` metres, if given.
     """
-    label = _LABEL.search(heading)
-    text = without_degrees(label[1] if label else heading).lower().replace("\N{MINUS SIGN}", "-")
+    if len(text := _words_of_a_depth(heading)) > _DEPTH_CHARACTERS_MAX:
+        return None
     text = re.sub(r"[(\[] *[)\]]| +(?=[)\]])", "", text).strip(" _,")
     if _BARE_DEPTH.fullmatch(text):
         number, step_m = text, bare_m
@@ -68,6 +86,19 @@ def depth_in(heading: str, bare_m: float | None = 1) -> float | None:
     if step_m is None or may_have_thousands or (value := number_in(number)) is None:
         return None
     return round(value * step_m, 4) + 0.0
+
+
+def may_be_a_height(heading: str) -> bool:
+    """Whether a heading's length stands beside a word for any temperature, as in `T2M`, and beside no word
+    for the ground.
+    """
+    text = _words_of_a_depth(heading)
+    return bool(_OF_ANY_TEMPERATURE.search(text)) and not _OF_THE_GROUND.search(text)
+
+
+def _words_of_a_depth(heading: str) -> str:
+    label = _LABEL.search(heading)
+    return without_degrees(label[1] if label else heading).lower().replace("\N{MINUS SIGN}", "-")
 
 
 def steps_of_depths(heading: str, cells: Sequence[str] = ()) -> set[float | None]:

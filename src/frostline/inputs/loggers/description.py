@@ -36,7 +36,7 @@ class Told(NamedTuple):
     decimals: Decimals | None = None  # that the logger gives every number at the end of a line
     in_site_file: bool = False  # whether messages are to name the site file's keys
     depths_m: Sequence[float] = ()  # the only depths that a file may have, if there are any
-    of_others: Collection[str] = ()  # the headings that the mote's other deployments take
+    of_others: Collection[str] = ()  # the headings that other deployments take from the same file
     field_units: Mapping[str, str] | None = None  # the unit of each field, for a sensor that is no borehole
     trust_units: bool = False  # whether the columns are in those units, where the file leaves a doubt
     codes: Mapping[float | str, Collection[float]] | None = None  # the error codes of each depth or field

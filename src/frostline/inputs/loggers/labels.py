@@ -7,11 +7,14 @@ it.
 
 import re
 from collections.abc import Sequence
+from itertools import groupby
 
-from frostline.inputs.loggers.columns import is_missing, is_optional, value_in
+from frostline.inputs.loggers.columns import is_missing, is_of_flags, is_of_notes, value_in
 from frostline.inputs.loggers.cuts import is_cut_from
 from frostline.inputs.loggers.description import quoted
 from frostline.inputs.loggers.table import Table
+from frostline.inputs.loggers.time_columns import CLOCK
+from frostline.inputs.loggers.times import begins_as_a_date
 from frostline.inputs.loggers.units import LENGTHS, TEMPERATURES, unit_spelt
 from frostline.inputs.loggers.zones import zone_named
 from frostline.inputs.tables import Record
@@ -23,7 +26,6 @@ _OF_A_NAME = re.compile(
 _OF_UNITS = re.compile(r"(\w+[ _])?units?")
 _OF_THE_VALUES_UNIT = re.compile(r"((temp(erature)?|value)[ _]?)?units?")
 _OF_A_ZONE = re.compile(r"(utc|gmt|tz)[ _]?offset|time[ _]?zone|tz")
-_OF_QUALITY = re.compile(r"qual|q[ac]|status|^number_of_obs")
 
 
 def is_a_label(table: Table, at: int) -> bool:
@@ -43,8 +45,8 @@ class Labels:
     change.
 
     A row whose label was cut short is reported as broken. In a table with a row for each depth, any changing
-    column might mean a second borehole. In the usual table only a label or a name might, or words that differ
-    between rows of one time.
+    column might mean a second borehole. In the usual table only a label or a name might, or words that most
+    rows have. Flags, a row's own id, and notes that most rows leave empty never do.
     """
 
     def __init__(
@@ -61,10 +63,13 @@ class Labels:
             heading = table.headings[at].lower()
             cells = {line: row[at] for line, row in rows if row[at:] and not is_missing(row[at])}
             first, units = next(iter(cells.values()), ""), set(map(unit_spelt, set(cells.values())))
-            is_a_note = is_optional(heading) or _OF_QUALITY.search(heading)
+            is_a_note = is_of_flags(heading) or (is_of_notes(heading) and 2 * len(cells) <= len(rows))
             is_of_units = units <= TEMPERATURES and (2 * len(cells) > len(rows) or len(first) > 1)
-            is_a_row_id = heading == "id" and first.isdecimal() and len(set(cells.values())) == len(cells)
-            may_part = is_long or _OF_A_NAME.fullmatch(heading) or (shares_times and has_words(table, at))
+            is_a_row_id = (
+                heading in ("id", "") and first.isdecimal() and len(set(cells.values())) == len(cells)
+            )
+            has_names = has_words(table, at) and (shares_times or _are_names(list(cells.values())))
+            may_part = is_long or _OF_A_NAME.fullmatch(heading) or has_names
             if first and (
                 is_a_label(table, at) or is_of_units or (may_part and not (is_a_note or is_a_row_id))
             ):
@@ -84,17 +89,26 @@ class Labels:
 
     def _require_alike(self, table: Table, rows: list[Record], at: int, cells: dict[int, str]) -> None:
         first, name = next(iter(cells.values())), table.names[at]
+        which = f"`{name:.60}`" if name else "the column with no heading"
         for line, row in rows:
             if cells.get(line, first) == first:
                 continue
             if not is_cut_from(first, row[at], at == len(row) - 1):
                 self.questions.append(
-                    f"`{name:.60}` is {first!r:.30}, but {row[at]!r:.30} in line {line}, so that may be of"
+                    f"{which} is {first!r:.30}, but {row[at]!r:.30} in line {line}, so that may be of"
                     " another borehole, unit or zone; give each a file of its own, or if the column means"
                     f" none of those, add {quoted('ignore', [name])}"
                 )
                 return
-            table.broken[line] = f"`{name:.60}` is {row[at]!r:.30}, and not {first!r:.30}; mend it"
+            table.broken[line] = f"{which} is {row[at]!r:.30}, and not {first!r:.30}; mend it"
+
+
+def _are_names(cells: list[str]) -> bool:
+    """Whether these words may name boreholes: they repeat, and are not single letters that come and go."""
+    names = set(cells)
+    is_in_blocks = len(list(groupby(cells))) == len(names)
+    is_dated = any(begins_as_a_date(one) or CLOCK.match(one) for one in cells[:1])
+    return len(names) < len(cells) and (is_in_blocks or max(map(len, names)) > 1) and not is_dated
 
 
 def _is_of_a_zone(heading: str, cell: str) -> bool:

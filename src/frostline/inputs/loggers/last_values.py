@@ -1,11 +1,17 @@
 """Deciding whether the last value on a line of a logger's file is whole, or was cut short.
 
-A cut number still looks like a number. It shows only by having fewer decimals than its logger always writes.
+A cut number still looks like a number. It shows by having fewer decimals than its logger always writes. If
+the logger drops the zeros at a number's end, a short number is in doubt only where something else suggests a
+cut: a gap or a restart after it, or a spike that the lacking digits would explain.
 """
 
 import re
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
+from decimal import Decimal
+from functools import cached_property
+from itertools import pairwise
+from math import gcd
 
 from frostline.formats.probe import is_error_code
 from frostline.inputs.loggers.channels import Channel
@@ -16,8 +22,13 @@ from frostline.inputs.loggers.table import Table
 from frostline.inputs.loggers.units import celsius
 from frostline.inputs.tables import Record
 
+IF_WHOLE = "if it is whole, end its line with an empty cell"  # ends the fault of a row that is only in doubt
+
 _SAMPLED_ROWS = 200
 _VALUES_MIN = 8  # that show a logger's decimals. Fewer are often typed
+_PARTS = 10**6  # of a unit, in which values are compared
+_NEAR_ROWS = 10  # on each side of a value, which show how fast its series changes
+_SPIKE = 4  # times the largest step among those
 _PADDED = re.compile(r"[.,]\d*0([eE].*|-?)$")
 
 
@@ -39,6 +50,7 @@ class LastValues:
         numbers = [cells[last] for cells in ended if self._is_measured(cells[last])]
         counts = Counter(map(_decimals_in, numbers))
         shown = _fixed_decimals(numbers)
+        self._starts = {one[:end] for one in set(numbers) for end in range(len(one))}
         # A short column, or one in which no value happens to end in a zero, is judged with the others.
         if len(numbers) < _VALUES_MIN or (not shown and max(counts.values()) >= len(numbers) - 1):
             others = (cells[at] for cells in ended[:_SAMPLED_ROWS] for at in places - {last})
@@ -55,8 +67,18 @@ class LastValues:
         self.are_unchecked = (
             bool(ending) and (self.decimals in ("any", 0) or is_mostly_codes) and not are_alike
         )
+        self._last, self._unended = last, table.unended
+        self._usual_decimals = max(counts, key=lambda one: (counts[one], one), default=0)
+        self._column = Counter(cells[last] for cells in ended)
+        self._others = places - {last}
+        is_of_gtnp = table.headings[table.date] == "Date/Depth"  # whose tables no power cut has ended
+        self._is_unpadded = self.decimals in ("any", 0) and not is_of_gtnp
         self._ends_early = ending == 1 and last + 1 < len(table.headings) and len(ended) > RARE_ROWS
         self._has_signs_last = any(cells[at][1:].endswith("-") for cells in ended for at in places)
+
+    @cached_property
+    def _resolution(self) -> int:
+        return gcd(*_in_parts(list(filter(self._is_measured, self._column))))
 
     def may_grow(self, cell: str) -> bool:
         """Whether the value at the very end of a file may be incomplete."""
@@ -78,6 +100,54 @@ class LastValues:
             return "it ends before the other rows do, so it may be cut; if it is whole, add its empty cells"
         return ""
 
+    def faults_before(self, breaks: Container[int], rows: list[Record]) -> dict[int, str]:
+        """Why each line among `breaks`, which a gap or a restart follows, may be cut."""
+        return {
+            one.line: self._doubt_of(one.cells[-1], "a gap or a restart follows it")
+            for one in rows
+            if one.line in breaks and self._may_be_short(one)
+        }
+
+    def spikes(self, rows: list[Record], depth: int | None) -> dict[int, str]:
+        """Why each temperature may be cut that is only the start of a neighbour's, and is far from both.
+
+        `depth` is the column of depths, in a table with a row for each.
+        """
+        if self._is_a_field or not any(map(self._may_be_short, rows)):
+            return {}
+        series: dict[str, list[Record]] = {}
+        for one in rows:
+            if self._is_measured(one.cells[self._last]):
+                series.setdefault("" if depth is None else one.cells[depth], []).append(one)
+        return {
+            one.line: self._doubt_of(one.cells[-1], "it is only the start of its neighbour, and far from it")
+            for its in series.values()
+            for cells in [[one.cells[self._last] for one in its]]
+            for at, one in enumerate(its)
+            if self._may_be_short(one) and _is_a_spike(cells, at)
+        }
+
+    def _may_be_short(self, row: Record) -> bool:
+        """Whether a row ends in a number that is shorter than most of a column without fixed decimals.
+
+        It is not if the row's many other numbers are all as short, as in a day's mean of few values.
+        """
+        if not self._is_unpadded or len(row.cells) != self._last + 1 or row.line == self._unended:
+            return False
+        cell, usual = row.cells[-1], self._usual_decimals
+        if cell == "-":
+            return cell in self._starts and self._column[cell] <= RARE_ROWS  # or it marks missing values
+        is_short = _decimals_in(cell) < usual if usual else cell in self._starts
+        if not (is_short and self._is_measured(cell)):
+            return False
+        if _decimals_in(cell) and self._resolution >= _PARTS / 10 ** _decimals_in(cell):
+            return False  # no value of this column begins so, as none begins with 7.5 among quarters
+        others = [_decimals_in(row.cells[at]) for at in self._others]
+        return not usual or len(others) <= RARE_ROWS or max(others) > _decimals_in(cell)
+
+    def _doubt_of(self, cell: str, cause: str) -> str:
+        return f"{cell!r:.20} may be cut, since {cause}; {IF_WHOLE}"
+
     def _is_measured(self, cell: str) -> bool:
         """Whether a cell is a measured number. An error code is not, since it may have fewer decimals."""
         if (value := value_in(cell)) is None or value in self._codes:
@@ -86,6 +156,22 @@ class LastValues:
             return True
         value_c = celsius(value, self._unit or "C")
         return value_c is not None and not is_error_code(value_c)
+
+
+def _is_a_spike(cells: list[str], at: int) -> bool:
+    beside = [*cells[max(at - 1, 0) : at], *cells[at + 1 : at + 2]]
+    if not any(one != cells[at] and one.startswith(cells[at]) for one in beside):
+        return False
+    before = _in_parts(cells[max(at - _NEAR_ROWS, 0) : at])
+    own, *after = _in_parts(cells[at : at + 1 + _NEAR_ROWS])
+    steps = [abs(b - a) for a, b in pairwise(before + after)]
+    resolution = gcd(own, *before, *after)  # as of a sensor that counts in sixteenths
+    jump = min(abs(one - own) for one in _in_parts(beside))
+    return len(steps) >= _VALUES_MIN - 2 and jump > _SPIKE * max(resolution, *steps)
+
+
+def _in_parts(cells: list[str]) -> list[int]:
+    return [round(Decimal(value_in(one) or 0) * _PARTS) for one in cells]
 
 
 def _decimals_in(cell: str) -> int:

@@ -1,6 +1,6 @@
 """A logger's file as values by depth or field, and as payloads of profiles at the survey's depths."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from datetime import datetime
 from math import log10
 from pathlib import Path
@@ -12,6 +12,7 @@ from frostline.formats.probe import DEGREES_MAX, STEPS_PER_DEGREE, ProbeLayout, 
 from frostline.inputs.loggers.cuts import name_lines
 from frostline.inputs.loggers.description import UNTOLD as UNTOLD
 from frostline.inputs.loggers.description import Told as Told
+from frostline.inputs.loggers.last_values import IF_WHOLE
 from frostline.inputs.loggers.reading import Values as Values
 from frostline.inputs.loggers.reading import read_values as read_values
 from frostline.inputs.loggers.table import HEADER
@@ -38,6 +39,12 @@ class Logged(NamedTuple):
     notes: list[str]
     elsewhere: str = ""  # of rows that are for another mote
     probe: ProbeLayout | None = None
+    accept: Callable[[], None] = lambda: None  # to call once the file has passed every check
+
+    @property
+    def errors(self) -> list[str]:
+        """The faults that refuse the file unless bad rows are skipped. A row that may be whole is none."""
+        return [one for one in self.faults if not one.endswith(IF_WHOLE)]
 
     def require_rows(self, path: Path) -> None:
         if not self.rows:

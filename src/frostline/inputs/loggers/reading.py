@@ -11,12 +11,14 @@ from typing import NamedTuple
 
 from frostline.formats.probe import DEPTHS_MAX, is_error_code
 from frostline.inputs.loggers import columns
-from frostline.inputs.loggers.channels import check_fields, chosen, offered, temperature_units
+from frostline.inputs.loggers.changes import clock_set_back, lines_before_gaps, unit_changed
+from frostline.inputs.loggers.channels import check_fields, chosen, offered, other_values, temperature_units
 from frostline.inputs.loggers.cuts import cut_times
 from frostline.inputs.loggers.description import OPEN, Told, Undescribed, named, quoted
 from frostline.inputs.loggers.labels import Labels, is_a_label
 from frostline.inputs.loggers.last_values import LastValues
 from frostline.inputs.loggers.long_form import Line, depths_offered, gathered, long_form, with_depths
+from frostline.inputs.loggers.statements import serials_of, units_stated, zones_stated
 from frostline.inputs.loggers.table import Table, read_table
 from frostline.inputs.loggers.time_columns import CLOCK, ask_about_hours, time_columns, time_in, timelike
 from frostline.inputs.loggers.times import (
@@ -32,7 +34,7 @@ from frostline.inputs.loggers.times import (
 )
 from frostline.inputs.loggers.titles import ask_about_parts
 from frostline.inputs.loggers.units import CONVERTED_DECIMALS, celsius, without_degrees
-from frostline.inputs.loggers.zones import contradicts, may_be_offset, mentioned_in, stated_in
+from frostline.inputs.loggers.zones import contradicts, is_in, may_be_offset, mentioned_in, stated_in
 from frostline.inputs.tables import Record, doubt_of_thousands, number_in
 from frostline.inputs.text import read_text
 
@@ -54,6 +56,7 @@ class Values(NamedTuple):
     notes: list[str]
     units: list[str | None]  # in which each column of temperatures was written
     events: list[int]  # the lines that have no value in these columns
+    serials: list[set[str]]  # the serial numbers that the columns' headings state, and that other text does
 
 
 def read_values(path: Path, told: Told, text: list[str] | None = None) -> Values:
@@ -100,13 +103,22 @@ class _Reader:
         else:
             self._units = temperature_units(table, self._channels, self._labels, told, self._questions)
         taken = {one.name for one in self._channels}
-        self._left_out = [one.name for one in offers if one.name not in taken and not one.has_words]
+        names = [one.name for one in offers if not one.has_words] + other_values(table, offers)
+        self._left_out = [name for name in names if name not in taken]
+        self._ends = LastValues(table, self._rows, self._channels, self._units, told)
 
     def values(self) -> Values:
         table, lines = self._table, self._lines()
-        if self._long:
-            lines = gathered(lines, self._rows, self._long, self._channels)
-        timed = self._timed(lines)
+        self._faults |= self._ends.spikes(self._sound(self._rows), self._long and self._long.depth)
+        if self._long:  # in which a missing value may have no row, so that a gap is no sign of a cut
+            timed = self._timed(gathered(self._sound_lines(lines), self._rows, self._long, self._channels))
+        else:
+            timed = self._timed(lines)
+            self._faults |= self._ends.faults_before(lines_before_gaps(table, timed), self._sound(self._rows))
+            timed = [(time, line) for time, line in timed if line.number not in self._faults]
+        table.require_one_header(self._faults)
+        self._check_the_titles(timed)
+        self._questions += filter(None, [clock_set_back(timed), unit_changed(timed) * any(self._units)])
         faults = [f"{table.path}: line {line}: {self._faults[line]}" for line in sorted(self._faults)]
         if self._questions:
             fault = next(iter(faults), "").removeprefix(f"{table.path}: ")
@@ -127,7 +139,22 @@ class _Reader:
             [f"{table.path}: {note}" for note in self._notes],
             self._units,
             self._events,
+            serials_of(table, self._places, self._faults),
         )
+
+    def _sound_lines(self, lines: list[Line]) -> list[Line]:
+        return [one for one in lines if one.number not in self._faults]
+
+    def _check_the_titles(self, timed: list[tuple[datetime, Line]]) -> None:
+        """Add a question for a title or remark that states another zone or unit than the rows are read in."""
+        texts = [*self._table.other_text(), *(self._table.lines[line - 1] for line in self._faults)]
+        mend = "so correct the description, or that line if it is wrong"
+        for text, zone in zones_stated(texts):
+            if other := next((time for time, _ in timed if not is_in(time, zone)), None):
+                self._questions.append(f"{text!r:.80} states another zone than {other.tzinfo}, {mend}")
+        for text, unit in units_stated(texts):
+            if others := set(self._units) - {unit, None} if unit not in self._units else None:
+                self._questions.append(f"{text!r:.80} states another unit than {others.pop()}, {mend}")
 
     def _sound(self, rows: list[Record]) -> list[Record]:
         return [one for one in rows if one.line not in self._faults]
@@ -149,7 +176,12 @@ class _Reader:
         for line, cells in table.rows:
             if line == table.unended and (len(cells) < least or len(cells) in open_ends):
                 self._is_cut = True
-            elif len(cells) < least or any(cells[width:]) or any(any(cells[at : at + 1]) for at in unheaded):
+            elif (
+                len(cells) < least
+                or (len(cells) < width and table.is_daily(len(cells) - 1))
+                or any(cells[width:])
+                or any(any(cells[at : at + 1]) for at in unheaded)
+            ):
                 self._faults[line] = f"{len(cells)} values; give one for each of {named(table.names):.600}"
             else:
                 rows.append(Record(line, cells))
@@ -158,7 +190,9 @@ class _Reader:
     def _labels_in(self, rows: list[Record], places: Sequence[int]) -> Labels:
         table, told = self._table, self._told
         self._unread = [
-            at for at, name in enumerate(table.names) if name and at not in (*self._times, *places)
+            at
+            for at, name in enumerate(table.names)
+            if (name or at < self._times[0]) and at not in (*self._times, *places)
         ]
         for at in self._times:
             if told.ignores(table.names[at]):
@@ -166,7 +200,9 @@ class _Reader:
         heeded = [at for at in self._unread if not told.ignores(table.names[at])]
         if not self._is_time_open:
             unknown = [
-                at for at in heeded if not (is_a_label(table, at) or table.names[at] in told.of_others)
+                at
+                for at in heeded
+                if table.names[at] and not (is_a_label(table, at) or table.names[at] in told.of_others)
             ]
             times = [time_in(cells, self._times) for _, cells in rows]
             ask_about_hours(table, times, unknown, bool(self._long), self._questions)
@@ -176,11 +212,13 @@ class _Reader:
         """The values of each row. A faulty row is kept too, since its time may raise a question."""
         table, times, lines = self._table, self._times, []
         last = max(self._places)
-        ends = LastValues(table, self._rows, self._channels, self._units, self._told)
+        ends = self._ends
         self._keys["decimals"] = ends.decimals
         if ends.are_unchecked:
             name = table.names[last]
-            self._notes.append(f"`{name:.60}` is not checked for cuts, since it has no fixed decimals")
+            self._notes.append(
+                f"`{name:.60}` has no fixed decimals, so a cut in it shows only before a gap or as a spike"
+            )
         grouping = table.grouping() if self._told.field_units else ""  # no temperature has thousands
         for line, cells in self._rows:
             own = [cells[at] for at in self._places]
@@ -286,16 +324,46 @@ class _Reader:
             self._questions.append(str(error).replace("--dates", told.option("dates")))
             self._keys["dates"] = OPEN
             zoneless, needs_a_zone = [], not all(map(names_a_zone, cells))
+        self._check_the_offsets(places, [one.time for one in written if one and one.time.tzinfo])
         if not needs_a_zone:
             return written, told.zone or UTC
         return written, self._zone_of(places, [one.time for one in zoneless if not one.zone_word])
 
-    def _zone_of(self, places: Sequence[int], times: Sequence[datetime]) -> tzinfo | None:
-        table, told = self._table, self._told
+    def _words_of_the_zone(self, places: Sequence[int]) -> str:
+        """All that the times' headings, any column of zones and a file of metadata say."""
+        table = self._table
         cells = (row[at] for row in (table.headings, *table.below) for at in places)
-        words = without_degrees(
+        return without_degrees(
             " ".join(filter(None, [*cells, *self._labels.zones, *_zone_beside(table.path)]))
         )
+
+    def _check_the_offsets(self, places: Sequence[int], times: Sequence[datetime]) -> None:
+        """Add a question if the offsets that these times were written with contradict any other zone."""
+        told, words = self._told, self._words_of_the_zone(places)
+        by_offset: dict[tzinfo, list[datetime]] = {}
+        for time in times:
+            by_offset.setdefault(time.tzinfo or UTC, []).append(time)
+        for offset, its in by_offset.items():
+            mend = "If the times' own offsets are wrong, take them out"
+            if told.zone and (other := next((one for one in its if not is_in(one, told.zone)), None)):
+                self._questions.append(
+                    f"{other.isoformat()} is in {offset}, which is not {told.zone}. {mend}, and if not,"
+                    f" leave out {told.option('zone')}"
+                )
+            elif contradicts(words, offset, its, is_all_year=False) or not all(
+                may_be_offset(number, offset, its[:1]) for number in self._labels.offsets.values()
+            ):
+                self._questions.append(
+                    f"its times are headed {words!r:.80}, but {its[0].isoformat()} is in {offset}. {mend},"
+                    f" and if not, correct the heading or leave its column of zones out with"
+                    f" {told.option('ignore')}"
+                )
+            else:
+                continue
+            return
+
+    def _zone_of(self, places: Sequence[int], times: Sequence[datetime]) -> tzinfo | None:
+        table, told, words = self._table, self._told, self._words_of_the_zone(places)
         stated, option = stated_in(words), told.option("zone")
         zone = told.zone or stated
         if not stated:
@@ -349,7 +417,7 @@ class _Reader:
         """
         told, notes = self._told, []
         names = [self._table.names[at] for at in self._unread] + self._left_out * bool(self._long)
-        if others := [one for one in names if not told.ignores(one) and one not in told.of_others]:
+        if others := [one for one in names if one and not told.ignores(one) and one not in told.of_others]:
             notes.append(f"these columns are left out: {named(others)}")
         both = list(zip(self._channels, self._units, strict=True))
         if any(unit and (unit != "C" or number_in(one.name) != one.depth_m) for one, unit in both):

@@ -8,7 +8,7 @@ The *description* is what the user has said of the logger. HOBOware, TOA5 and FG
 
 import re
 from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from itertools import chain, islice, takewhile
 from pathlib import Path
@@ -16,8 +16,8 @@ from statistics import mode
 
 from frostline.errors import UserError
 from frostline.inputs.loggers import rbr
-from frostline.inputs.loggers.columns import is_missing, is_optional, value_in
-from frostline.inputs.loggers.cuts import RARE_ROWS, without_open_quotes, without_run_ons, without_zeros
+from frostline.inputs.loggers.columns import is_missing, is_of_notes, value_in
+from frostline.inputs.loggers.cuts import without_open_quotes, without_run_ons, without_zeros
 from frostline.inputs.loggers.description import bare, named
 from frostline.inputs.loggers.times import begins_as_a_date
 from frostline.inputs.loggers.units import is_a_unit
@@ -47,6 +47,8 @@ class Table:
     broken: dict[int, str]  # why each other line is no row
     titles: dict[int, list[str]]  # of each download that the file holds, by the line of its header
     remarks: list[str]
+    lines: list[str]  # as the file has them
+    separator: str
     is_toa5: bool = False
     grouping: Callable[[], str] = lambda: ","  # finds the mark that may set off thousands
     names: list[str] = field(init=False)  # the headings, with a number after those that occur twice
@@ -82,14 +84,55 @@ class Table:
         return known.index(bare(name))
 
     def least_width(self) -> int:
-        """The fewest cells that a whole row has. A row may leave out notes, and cells that most rows lack."""
+        """The fewest cells that a whole row has.
+
+        A row that lacks one cell has all its later values in the wrong columns. So a row may end early only
+        before columns from which no number can have moved: notes that most rows leave empty. GeoPrecision's
+        loggers also write their housekeeping in only one row of each day.
+        """
         width = len(self.headings)
-        while width > 1 and not self.is_toa5:
-            is_rare = len(self.sample) >= RARE_ROWS and not self.mostly(width - 1, bool)
-            if not (is_rare or is_optional(self.headings[width - 1])):
-                break
+        if self.is_toa5 or all(len(cells) >= width for _, cells in self.rows):
+            return width
+        while width > 1 and self._may_be_absent(width - 1):
             width -= 1
         return width
+
+    def _may_be_absent(self, at: int) -> bool:
+        cells = [cell for _, row in self.rows for cell in row[at : at + 1] if cell]
+        if self.is_daily(at):
+            return 3 * len(cells) <= 2 * len(self.rows)
+        has_words = any(not is_missing(cell) for cell in cells)
+        has_numbers = any(value_in(cell) is not None for cell in cells)
+        is_a_note = is_of_notes(self.headings[at]) or (has_words and 2 * len(cells) < len(self.rows))
+        return is_a_note and not has_numbers
+
+    def is_daily(self, at: int) -> bool:
+        """Whether a column is of GeoPrecision's housekeeping, of which a row has all or none."""
+        return bool(re.match("#?HK-", self.headings[at], re.IGNORECASE))
+
+    def has_numbers(self, at: int) -> bool:
+        return any(value_in(cell) is not None for _, row in self.rows for cell in row[at : at + 1])
+
+    def require_one_header(self, lines: Iterable[int]) -> None:
+        """Raise `UserError` if another header has run on from a cut row, in one of these faulty lines."""
+        own = self._cells_in(self.headings[self.date])[-1]
+        known = self._cells_in(self.separator.join(self.headings[self.date + 1 :]))
+        for line in lines:
+            text = self.lines[line - 1].replace("\0", "")
+            cells = self._cells_in(text)
+            if not re.match(r"\W*\d", text) and not any(map(begins_as_a_date, cells)):
+                continue  # a message, which `_rows` has judged
+            words = [value_in(one) is None and not is_missing(one) for one in cells]
+            starts = [at for at, cell in enumerate(cells) if own and own in cell] + _worded_as_times(cells)
+            is_worded = len(cells) > len(self.headings) and all(words[-len(known) - 1 :])
+            is_headed = any(len(cells) - at > len(known) for at in starts)
+            is_the_same = cells[-len(known) :] == known and "".join(cells[: -len(known)]).endswith(own)
+            if (is_headed or (is_worded and known[1:])) and not is_the_same:
+                raise _another_header(self.path, line)
+
+    def _cells_in(self, text: str) -> list[str]:
+        """A line's cells without regard to quotes, since a cut may have left one open."""
+        return [cell.strip(' "') for cell in text.rstrip(f' "{self.separator}').split(self.separator)]
 
 
 def lines_in(path: Path, opened: int | None = None) -> list[str]:
@@ -127,7 +170,7 @@ def read_table(path: Path, lines: list[str] | None = None, time_headings: Sequen
 
     `time_headings` are the description's, by which a file with no row yet shows its header.
     """
-    lines = lines or lines_in(path)
+    written = lines = lines or lines_in(path)
     if lines[0].count("\0") > 1:
         raise UserError(f"{path}: not UTF-8 text; save or export it as such")
     broken: dict[int, str] = {}
@@ -166,6 +209,8 @@ def read_table(path: Path, lines: list[str] | None = None, time_headings: Sequen
         broken,
         titles,
         remarks,
+        written,
+        separator,
         is_toa5,
         lambda: grouping_mark(records_of(lines, separator, path), separator),
     )
@@ -215,21 +260,30 @@ def _header_in(head: list[Record], time_headings: Sequence[str], path: Path) -> 
         wide = [at for at in above if len(_trimmed(lines[at])) >= width] or above[:1]
         block = takewhile(lambda at: len(lines[at]) >= width, above)
         at = next((at for at in block if at in wide and date in _worded_as_times(lines[at])), wide[0])
-        if (first := min(widths)) < at and not date and widths[first] == widths[row]:
-            raise UserError(
-                f"{path}: line {head[first].line} is a row above the header; put the header first"
-            )
+        if early := [one for one in widths if one < at and _is_like(lines[one], lines[row], date)]:
+            raise _row_above(path, head[early[0]].line)
         return at, date
     told = {at: [place for place, cell in enumerate(lines[at]) if cell in time_headings] for at in heads}
     if worded := {at: own[0] for at in reversed(heads) if (own := told[at] or _worded_as_times(lines[at]))}:
         at = max(worded, key=lambda at: len(_trimmed(lines[at])))
-        if not any(row < at and not date for row in widths):
+        if not any(row < at and date == worded[at] and _has_no_label(lines[row], date) for row in widths):
             return at, worded[at]
-        raise UserError(
-            f"{path}: line {head[min(widths)].line} is a row above the header; put the header first"
-        )
+        raise _row_above(path, head[min(widths)].line)
     widest = max(lines, key=len, default=[])
     raise UserError(f"{path}: the header is {','.join(widest)!r:.60}; make it {HEADER}")
+
+
+def _is_like(cells: list[str], row: list[str], date: int) -> bool:
+    """Whether a line with a date and a value begins as `row` does. A title begins with a label of its own."""
+    return _has_no_label(cells, date) or cells[:date] == row[:date]
+
+
+def _has_no_label(cells: list[str], date: int) -> bool:
+    return all(not cell or value_in(cell) is not None for cell in cells[:date])
+
+
+def _row_above(path: Path, line: int) -> UserError:
+    return UserError(f"{path}: line {line} is a row above the header; put the header first")
 
 
 def is_a_date(cell: str) -> bool:

@@ -44,10 +44,6 @@ class Taken:
                     self._known.pop(words[0], None)
                     self._known[words[0]] = words[1], words[2]
 
-    def note_beside(self, name: str) -> Path | None:
-        """Where to keep another note on the same mote, if this record is kept in a file."""
-        return self._path and self._path.with_suffix(f".{name}.txt")
-
     def get(self, payload: bytes) -> tuple[str, str] | None:
         """The id and last known state of a payload's reading, or None if it was not taken or is known to be
         lost.

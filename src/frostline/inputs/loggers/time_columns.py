@@ -3,7 +3,7 @@
 import re
 from collections.abc import Sequence
 
-from frostline.inputs.loggers.columns import is_housekeeping, is_optional
+from frostline.inputs.loggers.columns import is_housekeeping, is_of_flags
 from frostline.inputs.loggers.description import Told, bare, named, quoted
 from frostline.inputs.loggers.table import OF_TIME, Table, is_a_date
 from frostline.inputs.loggers.times import begins_as_a_date
@@ -83,7 +83,7 @@ def ask_about_hours(
     if table.is_toa5 or any(_HAS_A_CLOCK.search(one) and not _MIDNIGHT.search(one) for one in times):
         return
     if is_long or len(set(times)) == len(times):
-        unread = [at for at in unread if not (is_housekeeping(one := table.headings[at]) or is_optional(one))]
+        unread = [at for at in unread if not (is_housekeeping(one := table.headings[at]) or is_of_flags(one))]
     hours = [table.names[at] for at in unread if table.mostly(at, _MAY_BE_AN_HOUR.match)]
     if hours:
         questions.append(

@@ -15,7 +15,7 @@ _ORDERS = "ymd", "dmy", "mdy"
 _SLIPS_MAX = 2  # rows of a file that may be mistyped, and so rule no order out
 
 _OFFSETS = timedelta(hours=-12), timedelta(hours=14)  # of any zone
-_INTERVAL = re.compile(r"(?<![\d:])(\d\d?):(\d\d)(?::\d\d)? ?[-−–] ?(\d\d?):(\d\d)(?::\d\d)?$")
+_INTERVAL = re.compile(r"(?<![\d:.])(\d\d?):?(\d\d)(?::\d\d)? ?[-−–] ?(\d\d?):?(\d\d)(?::\d\d)?$")
 _DAY = r"(\d{1,4}|[A-Za-z]{3,9})[-/. ]+(\d{1,2}|[A-Za-z]{3,9})[-/., ]+(\d{1,4})"
 _BEGINS_AS_A_DATE = re.compile(
     rf"(?=\d|[A-Za-z]{{3,9}}[-/. ]+\d+[-/., ]+\d\d){_DAY}|\d{{8}}(T|$)|\d{{4}}-?W\d"
@@ -85,7 +85,7 @@ def interval_among(cells: Sequence[str], zone: tzinfo | None) -> str:
     Returns one such cell, or "". They are intervals if most of their ends change as no offset does, or
     contradict the `zone` that the user gave.
     """
-    found = [one for one in map(_INTERVAL.search, cells) if one and one[0].count(":") != 3]  # ends alike
+    found = [one for one in map(_INTERVAL.search, cells) if one and _has_like_ends(one[0])]
     if 2 * len(found) <= len(cells):
         return ""
     spans = [[timedelta(hours=int(one[at]), minutes=int(one[at + 1])) for at in (1, 3)] for one in found]
@@ -97,6 +97,11 @@ def interval_among(cells: Sequence[str], zone: tzinfo | None) -> str:
     contradicts = zone and "T" not in first and not ends <= told
     is_irregular = len(ends) > 2 and sum(end <= start for start, end in spans) <= len(spans) // 4
     return first if is_regular or is_irregular or contradicts else ""
+
+
+def _has_like_ends(interval: str) -> bool:
+    start, end = re.split(" ?[-−–] ?", interval)
+    return start.count(":") == end.count(":")
 
 
 def _days_of(written: Counter[str], order: str | None, shown: ShownOrder) -> dict[str, datetime]:

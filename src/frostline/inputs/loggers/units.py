@@ -11,8 +11,12 @@ _SPELLINGS = (
     " ft foot feet; dm decimetre decimeter",
     "Pa; hPa mbar mb millibar; kPa; MPa; bar; dbar; psi; mmHg; inHg; mH2O; cmH2O; mmH2O; ftH2O; inH2O",
     "m/s m/sec ms-1 mps meters/second metres/second; km/h kph kmh; mph; knot kt",
-    "V volt; mV millivolt mvolt",
-    "ohm ω; kohm kω",
+    "V volt; mV millivolt mvolt; uV μv microvolt",
+    "mV/V; V/V",
+    "ohm ω; kohm kω kiloohm kilohm; Mohm mω megohm",
+    "mA milliamp; uA μa",
+    "Hz hertz; kHz",
+    "count digit adc",
     "% percent pct %rh; m3/m3 m3m-3 fraction",
 )
 _QUANTITIES = [[unit.split() for unit in line.split(";")] for line in _SPELLINGS]
@@ -47,6 +51,12 @@ def unit_spelt(text: str) -> str:
 
 def is_a_unit(text: str) -> bool:
     return unit_spelt(text) in _OF_ITS_QUANTITY
+
+
+def is_no_temperature(text: str) -> bool:
+    """Whether a stated unit is of another quantity, or counts steps of a degree, as `0.1 °C` does."""
+    is_scaled = _DEGREES.search(text) and re.search(r"\d", text)
+    return bool(is_scaled) or (is_a_unit(text) and unit_spelt(text) not in TEMPERATURES)
 
 
 def without_degrees(heading: str) -> str:

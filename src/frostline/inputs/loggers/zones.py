@@ -7,6 +7,7 @@ every machine. An abbreviation states no zone, since CST has three meanings, but
 import re
 from collections import defaultdict
 from collections.abc import Sequence
+from contextlib import suppress
 from datetime import UTC, datetime, timedelta, timezone, tzinfo
 from functools import cache
 from importlib.resources import files
@@ -47,10 +48,20 @@ def stated_in(heading: str) -> tzinfo | None:
     return zones.pop() if len(zones) == 1 and is_plain else None
 
 
-def contradicts(heading: str, zone: tzinfo, times: Sequence[datetime]) -> bool:
-    """Whether the heading mentions offsets, places or abbreviations that `zone` lacks at any of the times."""
+def is_in(time: datetime, zone: tzinfo) -> bool:
+    """Whether a time that was written with an offset has the one that `zone` had at that instant."""
+    with suppress(OverflowError):
+        return time.astimezone(zone).utcoffset() == time.utcoffset()
+    return True  # it is flagged as impossible
+
+
+def contradicts(heading: str, zone: tzinfo, times: Sequence[datetime], is_all_year: bool = True) -> bool:
+    """Whether the heading mentions offsets, places or abbreviations that `zone` lacks at any of the times.
+
+    Unless `is_all_year`, the zone is only the offset that was written beside these times.
+    """
     if stated := stated_in(heading):
-        return stated != zone
+        return stated != zone if is_all_year else not all(is_in(one, stated) for one in times)
     zones, rest = _zones_in(heading)
     bare = {one for found in _BARE_OFFSET.finditer(rest) if (one := zone_named(f"UTC{found[0]}"))}
     if bare or re.search(
@@ -60,7 +71,7 @@ def contradicts(heading: str, zone: tzinfo, times: Sequence[datetime]) -> bool:
     words = {_GERMAN.get(one, one) for one in re.findall(r"(?<![A-Z])[A-Z]{2,4}[TZK](?![A-Z])", rest.upper())}
     words = {one for one in words if one in _abbreviations()}
     follows_summer = bool(_OF_SUMMER_TIME.search(heading))
-    if zone.utcoffset(None) is not None and _names_both_seasons(zones, words):
+    if is_all_year and zone.utcoffset(None) is not None and _names_both_seasons(zones, words):
         return True
     for time in {one.replace(minute=0, second=0, tzinfo=zone) for one in times} if zones or words else ():
         own_words = {time.replace(month=month, day=1).tzname() for month in (1, 7)}
@@ -70,6 +81,8 @@ def contradicts(heading: str, zone: tzinfo, times: Sequence[datetime]) -> bool:
         else:
             offsets = offsets.union(*(_abbreviations()[one] for one in words))
         winter = (time.utcoffset() or timedelta()) - (time.dst() or timedelta())
+        if not is_all_year:  # an offset alone does not show whether it is of summer time
+            winter -= timedelta(hours=1)
         if time.utcoffset() not in offsets and not (follows_summer and winter in offsets):
             return True
     return False
