@@ -11,7 +11,7 @@ from frostline.cli.options import json_option, print_result
 from frostline.cli.progress import counting_bar
 from frostline.drone.archive import ARCHIVE, Archive, open_archive
 from frostline.drone.archive.checking import check_archive
-from frostline.drone.archive.file import awaits_upgrade, mend, sole_flight
+from frostline.drone.archive.file import awaits_upgrade, log_lines, mend, sole_flight
 from frostline.drone.archive.images import LOG, beside, is_blank
 from frostline.drone.archive.office_file import office_file_of
 from frostline.drone.archive.office_repair import is_office_file
@@ -103,7 +103,7 @@ def check(given: Path, is_mended: bool, as_json: bool) -> None:
         faults.append(f"WRONG INDEX: make it again with `frostline archive merge SURVEY {path}`")
     how = "by its checksums and its sources' MACs" if survey else "by its checksums"
     counts = f"{found.flights:,} flights, {found.readings:,} readings and {found.reports:,} health reports"
-    lines = [f"{path}: {counts}", *(faults or [f"it is whole, {how}"]), *gaps]
+    lines = [f"{path}: {counts}", *(faults or [f"it is whole, {how}"]), *gaps, *log_lines(path)]
     lines += [f"{file}: {one.readings:,} readings" for file, one in offices.items()] + [repair] * bool(repair)
     if awaits_upgrade(path):
         lines.append(

@@ -16,10 +16,11 @@ from rich.text import Text
 from frostline.assessment.sealing import stalled_motes
 from frostline.csv_files import append_rows, as_text
 from frostline.drone.archive import ARCHIVE, Archive
+from frostline.drone.archive.file import log_lines
 from frostline.drone.archive.sources import accounts_of, doubts_by_hour, source_lines
 from frostline.drone.change_progress import ChangeProgress
 from frostline.drone.coverage import in_hours, name_spans
-from frostline.drone.flight import Flight, FlightResult, FlightSetup
+from frostline.drone.flight import MERGE_THE_NEWEST, Flight, FlightResult, FlightSetup
 from frostline.drone.next_flight import NextFlight, next_flight
 from frostline.drone.waits import late_motes
 from frostline.errors import UserError
@@ -114,6 +115,8 @@ def facts_of(
         "briefed": None if flight.briefed is None else len(flight.briefed),
         "has_old_record": flight.has_met_a_newer_roster,
         "has_missed_a_flight": flight.rosters.staleness.upholders is not None,
+        "has_lacked_a_flight": flight.has_lacked_a_flight,
+        "not_told_fetched": sorted(flight.notices.held_up),
         "surely_lacks_a_flight": flight.rosters.staleness.surely_lacks_a_flight(flight.rosters.clocks),
         "yet_to_meet": sorted(flight.rosters.yet_to_uphold(survey)),
         "newer_rosters": sorted(flight.newer_rosters),
@@ -181,6 +184,9 @@ def lines_of(
         yield from ChangeProgress(**change).lines(lambda motes: some_motes(motes, geography))
     yield f"archive: {Path(facts['folder']) / ARCHIVE}"
     yield from facts["damage"]
+    yield from log_lines(Path(facts["folder"]) / ARCHIVE)
+    if facts["has_lacked_a_flight"] and not facts["has_missed_a_flight"] and not facts["has_old_record"]:
+        yield f"MERGE: motes have told of a flight that this archive lacks. If you can, {MERGE_THE_NEWEST}"
     if facts["is_dated"]:
         yield f"next flight: {NextFlight(**facts['next_flight']).describe()}"
     is_sound = facts["is_dated"] and not facts["has_old_record"] and not facts["has_missed_a_flight"]

@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 from frostline.cli.flight_report import some, some_motes
 from frostline.cli.next_route import advice_of
 from frostline.drone.coverage import id_ranges
-from frostline.drone.flight import WAY_ON, why_old
+from frostline.drone.flight import MERGE_THE_NEWEST, WAY_ON, why_old
 from frostline.drone.orders import MAY_LACK_RETIREMENTS, NAME_THE_MOTES
 from frostline.formats.survey import HOUR_S
 from frostline.formats.version import FORMAT
@@ -153,9 +153,16 @@ def _of_the_archive(facts: _Facts, name: _Namer) -> Iterator[FlightWarning]:
             ARCHIVE,
             "it lacks a flight that motes tell of, so a flight confirms no hour and calls no roll unless it"
             " meets nearly all",
-            "fly with the newest archive, or else meet or --retire each of motes"
+            f"{MERGE_THE_NEWEST}. If the newest is lost, meet or --retire each of motes"
             f" {name(facts['yet_to_meet'])}; if over half a quorum are wiped or retired first, the hours near"
             " that flight stay unconfirmed",
+        )
+    if motes := name(facts.get("not_told_fetched", ())):
+        yield FlightWarning(
+            MOTES,
+            f"motes {motes} were not told that their readings are home, since another program was reading"
+            " the archive. They keep those readings until their next visit",
+            "if they are short of room, close that program, and fly over them again",
         )
     key = facts.get("key")
     if facts.get("may_lack_retirements") and key and key["next"] > key["in_use"]:

@@ -29,6 +29,7 @@ from frostline.drone.decode import Recovered
 from frostline.drone.erased import ErasedReadings
 from frostline.drone.haul import Haul
 from frostline.drone.next_flight import unfetched_since_s
+from frostline.drone.notices import NoticeGate
 from frostline.drone.page_cover import (
     Starts,
     assigned_after_s,
@@ -43,6 +44,7 @@ from frostline.drone.page_cover import (
 )
 from frostline.drone.runs import Coverage, Frontier, MoteLog
 from frostline.drone.state import SurveyState
+from frostline.drone.state.visit_names import VisitName
 from frostline.drone.streams import Item, KnownReadings, Sections, read_listings, read_records, read_stream
 from frostline.drone.verdicts import hours_affected, hours_in_window, window_start_s
 from frostline.drone.visit_client import Dialogue, VisitClient
@@ -101,7 +103,13 @@ class Collector:
     """
 
     def __init__(
-        self, survey: Survey, rosters: SurveyState, archive: Archive, flight: int, at_s: float
+        self,
+        survey: Survey,
+        rosters: SurveyState,
+        archive: Archive,
+        flight: int,
+        at_s: float,
+        gate: NoticeGate,
     ) -> None:
         self.heard: dict[int, VisitEnd | None] = {}  # by mote that was asked for its index, as it ended
         self.reaching: set[int] = set()  # the motes that the rosters let count for all that is needed
@@ -112,11 +120,12 @@ class Collector:
         self._survey = survey
         self._rosters = rosters
         self._archive = archive
+        self._gate = gate
         self._flight = flight
         self._at_s = at_s
         self._haul = Haul(survey, archive, self._hours_of, rosters.deadline.note_sealed_late)
         self.suspects = self._haul.suspects
-        self.erased = ErasedReadings(archive, self._haul.is_decoded)
+        self.erased = ErasedReadings(archive, self._haul.is_decoded, gate)
         self._sections = Sections(survey.flash_bytes, self._haul.is_finished)
         self._indexes: dict[int, _Read] = {}
         self._logs: dict[int, MoteLog] = {}
@@ -254,7 +263,7 @@ class Collector:
                 if short_id
             ]
         self._left[mote] = left
-        if listed and not left:
+        if listed and not left and self._gate.may_tell(mote):
             yield from client.fetch(ArchivedNotice(end, is_recent, zlib.crc32(b"".join(cuts))))
 
     def _known_readings(self, mote: int) -> KnownReadings | None:
@@ -284,6 +293,8 @@ class Collector:
         is_recent = visited_s >= self._at_s - self._survey.windows.at(self._at_s) and client.was_told_time
         if not is_recent or client.freshness.marks & DOUBTS_NOTICE:
             return False
+        if (name := VisitName.unpack(client.freshness.visit_name)) and not self._archive.has_made_visit(name):
+            return False  # another team's, however close in time
         return 0 <= date_of(visited_s) - client.freshness.visited_s <= _OPENING_S_MAX
 
     def _knows_of_older_seals(self, client: VisitClient, new: int) -> bool:

@@ -9,6 +9,7 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from frostline.drone.archive import Archive
+from frostline.drone.notices import NoticeGate
 from frostline.drone.visit_client import Dialogue, VisitClient
 from frostline.errors import Malformed
 from frostline.formats import erased
@@ -25,8 +26,9 @@ class ErasedReadings:
     `is_decoded` says whether the archive has a page's readings.
     """
 
-    def __init__(self, archive: Archive, is_decoded: Callable[[bytes], bool]) -> None:
+    def __init__(self, archive: Archive, is_decoded: Callable[[bytes], bool], gate: NoticeGate) -> None:
         self._archive = archive
+        self._gate = gate
         self._is_decoded = is_decoded
         self._untold: dict[int, list[tuple[bytes, int, int]]] = {}  # by mote: a page, and a span of serials
 
@@ -41,8 +43,9 @@ class ErasedReadings:
                     break
         home = self._home(client.mote, spans)
         packed = b"".join(erased.pack_span(*one) for one in _joined(home))
-        for some in in_pieces(packed, erased.NOTICE_BYTES_MAX):
-            yield from client.fetch(ErasedNotice(some))
+        if packed and self._gate.may_tell(client.mote):
+            for some in in_pieces(packed, erased.NOTICE_BYTES_MAX):
+                yield from client.fetch(ErasedNotice(some))
         self._untold[client.mote] = sorted(set(spans) - set(home))
 
     def with_news(self) -> list[int]:

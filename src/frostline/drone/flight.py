@@ -24,6 +24,7 @@ from frostline.drone.coverage import Cover, date_of, whole_hour_s
 from frostline.drone.encounters import Encounters, Meet, in_turn
 from frostline.drone.messengers import messengers
 from frostline.drone.next_flight import leaves_nothing, unfetched_since_s
+from frostline.drone.notices import NoticeGate
 from frostline.drone.resizing import sizing_of
 from frostline.drone.state import SurveyState
 from frostline.drone.state.survey_state import RollCall
@@ -48,10 +49,11 @@ from frostline.mote.protocols import is_a_round
 # With a third of all frames lost, this takes a living mote for silent once in ten thousand times.
 TRIES_PER_REQUEST = 16
 _OPENINGS = 3  # of one visit, if the drone is paused or the link is slow while it opens
-WAY_ON = (
-    "fly with the survey's newest archive (`frostline archive merge` adds another team's to this one), or if"
-    " that is lost, with --recover and the ids of all your motes"
+MERGE_THE_NEWEST = (
+    "add the survey's newest archive to this one with `frostline archive merge`; do not replace this one,"
+    " since each may have the only copy of some readings"
 )
+WAY_ON = f"{MERGE_THE_NEWEST}. If the newest is lost, fly with --recover and the ids of all your motes"
 
 _Result = TypeVar("_Result")
 
@@ -199,7 +201,9 @@ class Flight:
                 self.rosters.clocks.note_in_the_air(date_of(at_s), date_of(heard_s))
         self._note_numbering()
         self._date_once_trusted()
-        self.decoder = Collector(survey, self.rosters, archive, self.number, self.at_s)
+        self.notices = NoticeGate(archive, self._is_stale)
+        self.has_lacked_a_flight = False  # its archive did, even if this flight has then met all motes
+        self.decoder = Collector(survey, self.rosters, archive, self.number, self.at_s, self.notices)
         check = BackupCheck(
             survey, self.rosters, self._keep, setup.is_recovery, setup.vouched_for, archive.has_made_visit
         )
@@ -245,6 +249,9 @@ class Flight:
         or a new one.
         """
         return self._context.has_old_record
+
+    def _is_stale(self) -> bool:
+        return self.has_met_a_newer_roster or self.rosters.staleness.has_missed_a_flight
 
     @property
     def has_two_clocks(self) -> bool:
@@ -527,6 +534,9 @@ class Flight:
         """
         if self.has_met_a_newer_roster:
             return False
+        staleness = self.rosters.staleness
+        if staleness.has_missed_a_flight and staleness.surely_lacks_a_flight(self.rosters.clocks):
+            self.has_lacked_a_flight = True
         check, heard = self._context.backup_check, self.decoder.heard.keys()
         met = heard & check.sound if check else heard  # an earlier sortie may have been before that flight
         return self.rosters.uphold(self._survey, met, check.ids if check else {}, self._link.now_s())
@@ -830,7 +840,7 @@ class Flight:
                 yield from self._pull_refusals(client)
                 if is_report_due:
                     yield from self._pull_health(client, opened_s, refused)
-        if sealed_too:
+        if sealed_too and client.is_another_board and self.notices.may_tell(client.mote):
             yield from client.release_board()
         if counts:
             decoder.end_visit(client.mote, VisitEnd(client.horizon_s, client.claimed_horizon_s))

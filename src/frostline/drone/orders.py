@@ -17,9 +17,9 @@ from frostline.mote.time.clock import LAST_S
 
 MAY_LACK_RETIREMENTS = "the archive has missed a flight, which may have retired motes"
 NAME_THE_MOTES = (
-    "repeat any such --retire, and any --reinstate; to change the key, fly with the newest archive, or with"
-    " --new-key-for and the ids of all your motes (with --recover instead, if motes are yet to be met or a"
-    " newer archive is lost)"
+    "repeat any such --retire, and any --reinstate; to change the key, merge the newest archive, or fly"
+    " with --new-key-for and the ids of all your motes (with --recover instead, if motes are yet to be met or"
+    " a newer archive is lost)"
 )
 _MARK_BITS = 48  # so that no two copies of a record mark their retirements alike
 

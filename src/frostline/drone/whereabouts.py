@@ -96,7 +96,7 @@ def folder_to_fly_with(home: Path, survey: Survey, out: Path | None) -> Path:
         if survey.start_unix_s is not None and noted and _is_left_behind(out, noted[-1], survey):
             raise UserError(
                 f"{out} lacks the last flight of this survey's newest archive, which is in {noted[-1]};"
-                " fly with that one, or first move it away"
+                " merge this one into that, and fly with that one, or first move it away"
             )
         return out
     if noted[-1:] == [out.resolve()]:

@@ -54,6 +54,7 @@ from frostline.errors import UserError
 from frostline.formats.survey import Survey
 
 _BEFORE_UPGRADE = "before-upgrade"
+_STRAY = "stray-log"
 _SQLITES_LOCK = 510, 0x40000002  # the length and the offset of what each of its connections holds
 _OBJECTS_PER_COLLECTION = 200_000
 _CHECKED_FOR_A_FLIGHT = [table for table in COLUMNS if table not in ("blocks", "parities", "batches")]
@@ -131,6 +132,21 @@ def sole_flight(path: Path) -> Iterator[None]:
         yield
     finally:
         os.close(folder)
+
+
+def log_lines(path: Path) -> Iterator[str]:
+    """Yield a line for the user about SQLite's logs that may have rows which the archive's file lacks."""
+    file = path.resolve()
+    if size_of(log := beside(file, LOG)):
+        yield (
+            f"LOG: {log} may have what {file.name} lacks, since a flight was killed or a program has the"
+            " archive open. Copy the two together, until a flight has landed with no such program running"
+        )
+    if strays := sorted(file.parent.glob(f"{file.name}.{_STRAY}-*")):
+        yield (
+            f"LOG: {', '.join(map(str, strays))} was set aside when {file.name} was repaired or replaced. If"
+            " you replaced it by hand, merge the archive that was here before. Then move such logs away"
+        )
 
 
 def awaits_upgrade(path: Path) -> bool:
@@ -441,7 +457,7 @@ def _damage_in(image: Path) -> int:
 def _set_aside(path: Path, *suffixes: str) -> None:
     for file in (beside(path, suffix) for suffix in suffixes):
         if size_of(file):
-            file.replace(_free_name(path, "stray-log"))
+            file.replace(_free_name(path, _STRAY))
 
 
 def _free_name(path: Path, kind: str) -> Path:

@@ -92,7 +92,16 @@ class Archive(Queries):
             raise
         self._has_saved = True
         if self._has_new_rosters:  # so that a copy of this one file, without SQLite's log, has them too
-            self._run("PRAGMA wal_checkpoint(PASSIVE)")
+            self.move_log_into_file()
+
+    def move_log_into_file(self) -> bool:
+        """Move all that is saved from SQLite's log into the archive's own file, and sync that.
+
+        Returns False if some must stay in the log, because another program is reading an earlier state. This
+        does not wait for that program, since the drone flies on meanwhile.
+        """
+        is_busy, frames, moved = self._run("PRAGMA wal_checkpoint(PASSIVE)").fetchone()
+        return not is_busy and moved == frames
 
     def keep_rosters(self, rosters: SurveyState, may_stay_in_log: bool = False) -> VisitName:
         """Save the survey state, and return the name of this save, which the next visits leave with the
