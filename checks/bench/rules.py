@@ -5,6 +5,7 @@ import signal
 from itertools import pairwise
 
 from checks.bench.record import SPOILS_FLASH
+from checks.exits import says_to_come_back
 from checks.record import MINUTE, NEVER, ROUNDING, SETTLED
 
 _FRAMES = 1_500
@@ -140,10 +141,10 @@ def a_verdict_is_dated_and_lasts(record):
 
 
 def a_flight_exits_as_it_should(record):
-    """With 1 for a gap, for no quorum, or for motes whose readings have truly waited for three hours."""
+    """With 1 for a gap, for no quorum, or if it says to come back. Motes that it names have truly waited."""
     for flight in (flight for flight in record.flights if "not_sealing" in flight.facts):
         facts = flight.facts
-        has_fallen_short = bool(facts["open_gaps"] or not facts["has_a_cover"] or facts["not_sealing"])
+        has_fallen_short = bool(facts["open_gaps"] or not facts["has_a_cover"] or says_to_come_back(facts))
         yield flight.exit == has_fallen_short, f"{flight.name} exited {flight.exit}"
         old = [offer for offer in record.offers if offer.at < flight.until - _SEALS_WITHIN + MINUTE]
         for mote in facts["not_sealing"]:

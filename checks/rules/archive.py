@@ -3,6 +3,7 @@
 import itertools
 import math
 
+from checks.exits import says_to_come_back
 from checks.record import MINUTE, ROUNDING, SETTLED, SPOILS_FLASH
 
 _WAIT_HOURS = 3
@@ -72,7 +73,7 @@ def gaps_are_said_aloud(record):
         hours = list(range(math.floor(archive.at) + 1))
         yield [hour for hour, _ in archive.verdicts] == hours, f"{archive.label}: not one row for each hour"
         gaps = _gaps(archive)
-        is_stalled = bool(archive.outcome.get("not_sealing"))  # which `a_stall_is_said_aloud` judges
+        is_stalled = says_to_come_back(archive.outcome)
         exits = None, int(is_stalled or bool(gaps - may_pass)), int(is_stalled or bool(gaps - must_pass))
         is_said = archive.says_gap == bool(gaps) and archive.exit in exits
         yield is_said, f"{archive.label}: {gaps=}, but exit {archive.exit} and {archive.says_gap=}"

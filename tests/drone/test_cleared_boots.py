@@ -93,7 +93,10 @@ def test_a_window_after_a_visit_that_its_flash_did_not_take(desk, monkeypatch):
 
 
 @pytest.mark.slow
-def test_though_its_record_of_the_visit_is_seconds_later_than_the_opening(tmp_path, monkeypatch):
+@pytest.mark.parametrize("clock", [("--trust-clock",), ()])
+def test_though_its_record_of_the_visit_is_later_than_the_opening(tmp_path, monkeypatch, clock):
+    """A drone that does not trust its clock yet tells the time only when it comes back."""
+
     def ask_slowly(link, mote, frame):
         desk.now_s += 0.6
         return ask(link, mote, frame)
@@ -114,7 +117,7 @@ def test_though_its_record_of_the_visit_is_seconds_later_than_the_opening(tmp_pa
     desk.kill(REBOOTED)
     desk.start(REBOOTED)
     log(6)
-    assert state_in_a_flight(desk, "--trust-clock") == "current"
+    assert state_in_a_flight(desk, *clock) == "current"
     log(2)
     assert state_in_a_flight(desk, route=[REBOOTED, 1]) == "current"  # too few to clear the boot again
 

@@ -6,6 +6,8 @@ and the first `sealed`, and an alarm is judged only where that leaves no doubt.
 
 from collections import defaultdict
 
+from checks.exits import says_to_come_back
+
 _WAIT_HOURS = 3
 _SLACK_HOURS = 0.05  # for a clock that is right to a minute, and a stamp that is rounded down
 _ROUND_HOURS = 0.5  # a source may learn of its seal so much later than the motes that voted
@@ -15,7 +17,7 @@ _UNDO_A_SEAL = "wipe rollback flip blocks misread disk flaky twin upgrade"
 def a_flight_exits_as_it_should(history):
     for flight in filter(lambda flight: flight.has_landed, history.flights):
         facts = flight.facts
-        has_fallen_short = bool(facts["open_gaps"] or not facts["has_a_cover"] or facts["not_sealing"])
+        has_fallen_short = bool(facts["open_gaps"] or not facts["has_a_cover"] or says_to_come_back(facts))
         yield "D4 fly's exit status", flight.status == has_fallen_short or flight.mishap, flight.where
 
 

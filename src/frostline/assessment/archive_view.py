@@ -31,6 +31,10 @@ _STALLED = (
     Cause.SILENT.value[0],
     f"Unless they were only out of the drone's reach, readings wait for them. {Cause.SILENT.value[1]}",
 )
+_NO_ROUND_SEALED = (
+    "The motes' last rounds sealed nothing",
+    "If motes have died, fly over the whole site with --roll-call. Otherwise look at their links.",
+)
 LATE = (
     "Its source has waited over 3 hours",
     "A healthy mesh seals within 90 minutes. This one may be split, or offered more than it can carry.",
@@ -39,7 +43,7 @@ _UNDECIDED = (
     "No round had sealed it yet",
     "A healthy mesh seals within 90 minutes. The next flight will tell.",
 )
-CAUSES = _SILENT[0], _NO_LINK[0], _TOO_FEW[0], _STALLED[0], LATE[0], _UNDECIDED[0]
+CAUSES = _SILENT[0], _NO_LINK[0], _TOO_FEW[0], _STALLED[0], _NO_ROUND_SEALED[0], LATE[0], _UNDECIDED[0]
 _FEW_READINGS = 100  # of one mote, which are as quickly read as searched
 _UNHEARD = "silent", "retired"
 _TROUBLES = {
@@ -175,7 +179,9 @@ class ArchiveView:
         in_service = max(len(self.motes), survey.motes) - self.visits["retired"] - len(self.unused)
         if in_service - self.visits["silent"] < fewest_holders(in_service, 0, survey.holders):
             return _TOO_FEW
-        return _STALLED if self.silent_members > most_silent(survey.quorum) else None
+        if self.silent_members > most_silent(survey.quorum):
+            return _STALLED
+        return _NO_ROUND_SEALED if self.state and self.state.deadline.stalled else None
 
     def _troubles(self, rows: list[MoteRow]) -> Iterator[tuple[str, int]]:
         reported = [row for row in rows if row.mote in self.reports]

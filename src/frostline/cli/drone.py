@@ -131,7 +131,7 @@ def fly(
       frostline sim scenarios/small.toml --out runs/small
       frostline fly runs/small --route lawnmower
     """
-    from frostline.cli.flight_warnings import warnings_of
+    from frostline.cli.flight_warnings import has_fallen_short, warnings_of
 
     if not radio and (run.is_file() or is_real(run)):
         raise UserError(f"{run} is no run's folder; to fly over real motes, give --radio too")
@@ -177,9 +177,7 @@ def fly(
     warnings = warnings_of(facts, geography)
     facts["warnings"] = [warning._asdict() for warning in warnings]
     print_result(facts, [*lines_of(facts, geography), *map(str, warnings)], as_json)
-    # A flight that goes on has fallen short only if this sortie was to be its last.
-    has_fallen_short = not facts.get("has_a_cover") or facts["open_gaps"] or facts["not_sealing"]
-    if facts["is_last"] if facts.get("paused") else has_fallen_short:
+    if has_fallen_short(facts, warnings):
         sys.exit(INCOMPLETE)
 
 

@@ -52,7 +52,7 @@ def show_progress(
     console = Console(stderr=True)
     with Live(console=console, transient=True) as live:
         for _ in visits:
-            if may_advise and flight.decoder.has_found_nothing_sealing():
+            if may_advise and flight.decoder.stalled():
                 may_advise = False
                 console.print(_CALL_THE_ROLL, markup=False, highlight=False, soft_wrap=True)
             if console.is_terminal:
@@ -106,7 +106,9 @@ def facts_of(
         "change": change and change._asdict(),
         "not_sealing": stalled_motes(archive, late_motes(archive)),
         "overloaded": sorted(flight.overloaded),
+        "stalled": sorted(flight.rosters.deadline.stalled),
         "awaited": outcome.awaited,
+        "may_hold": outcome.may_hold,
         "suspects": sorted(flight.decoder.suspects),
         "other_formats": dict(sorted(flight.other_formats.items())),
         "health": _health_of(archive, flight.number),

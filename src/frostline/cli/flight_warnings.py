@@ -47,6 +47,15 @@ def warnings_of(facts: _Facts, geography: Geography = UNKNOWN) -> list[FlightWar
     return sorted(found, key=lambda one: KINDS.index(one.kind))
 
 
+def has_fallen_short(facts: _Facts, warnings: Iterable[FlightWarning]) -> bool:
+    """Whether the operator must fly again, so that `fly` exits with 1."""
+    if any(one.kind == AGAIN for one in warnings):
+        return True
+    if facts.get("paused"):  # a flight that goes on has fallen short only if this sortie was to be its last
+        return bool(facts["is_last"])
+    return not facts.get("has_a_cover") or any(facts[one] for one in ("open_gaps", "not_sealing", "stalled"))
+
+
 def _of_the_radio(facts: _Facts, name: _Namer) -> Iterator[FlightWarning]:
     if facts["flight"] is None and not facts["other_formats"]:
         yield FlightWarning(
@@ -308,6 +317,12 @@ def _of_the_readings(facts: _Facts, geography: Geography) -> Iterator[FlightWarn
             " reading of that time has sealed",
             "if motes have died, call the roll. Otherwise look at their links in `frostline health`",
         )
+    elif stalled := facts["stalled"]:
+        yield FlightWarning(
+            MOTES,
+            f"the last rounds of motes {some_motes(stalled, geography)} have sealed no reading",
+            "if motes have died, call the roll. Otherwise look at their links in `frostline health`",
+        )
     if motes := facts.get("overloaded"):
         yield FlightWarning(
             MOTES,
@@ -322,9 +337,18 @@ def _of_the_readings(facts: _Facts, geography: Geography) -> Iterator[FlightWarn
             " sealed readings that it could not fetch",
             _MEET_OR_RETIRE,
         )
+    motes, quorum, advice = facts["motes"], facts["quorum"], advice_of(facts, geography)
+    is_short = any(hour["missing_rank"] for hour in facts["hours"])
+    if may_hold := [mote for mote in facts["may_hold"] if mote not in awaited]:
+        yield FlightWarning(
+            AGAIN,
+            f"motes {some_motes(may_hold, geography)} may have the only shares of readings that could not"
+            " seal, so the deadline stays until they are met",
+            advice if advice and not is_short else f"{_MEET_OR_RETIRE}, or call the roll",
+        )
+        advice = advice if is_short else None
     if facts["has_old_record"] or facts["has_missed_a_flight"]:
         return  # no other route would help
-    motes, quorum, advice = facts["motes"], facts["quorum"], advice_of(facts, geography)
     if short := [f"{h['hour']} lacks {h['missing_rank']}" for h in facts["hours"] if h["missing_rank"]]:
         yield FlightWarning(
             AGAIN,
@@ -350,5 +374,5 @@ def _of_the_readings(facts: _Facts, geography: Geography) -> Iterator[FlightWarn
         yield FlightWarning(
             AGAIN,
             f"no {quorum:,} motes on this route still hold all that sealed since the gap",
-            "fly over the other motes soon",
+            "fly over the other motes soon, with --roll-call if some are gone",
         )

@@ -1,4 +1,4 @@
-"""Where to fly next, after a flight that left an hour undecodable: as a CSV, as a mission and in words."""
+"""Where to fly next, after a flight that left readings behind: as a CSV, as a mission and in words."""
 
 from collections.abc import Collection, Mapping, Sequence
 from hashlib import sha256
@@ -22,6 +22,7 @@ NEXT_CSV = "next.csv"
 NEXT_MISSIONS = f"next{TEXT}", f"next{PLAN}"
 NEXT_DIGESTS = ".next-digests"  # of those as a flight wrote them, since a team's own look the same
 _SPARE_WAYPOINTS = 3
+_WAYPOINTS_MAX = 50  # of a route over every mote that may have held readings. More need the usual flight
 _VISITS_HELD = 3  # over each waypoint, so that a visit that breaks off can be begun afresh
 _HOLD_MIN_S = 42  # for the calls that wake its motes, however little those hold
 
@@ -52,6 +53,9 @@ def write_next_route(
     heard = [mote for mote, visit in flight.visits.items() if visit.state != "silent" and mote in placed]
     untried = [mote for mote in placed if mote in flight.rosters.members.standing and mote not in passed]
     places = outcome.motes_wanted and outcome.motes_wanted + _SPARE_WAYPOINTS
+    if not places and len(outcome.may_hold) <= _WAYPOINTS_MAX:
+        untried = [mote for mote in outcome.may_hold if mote in placed and mote not in passed]
+        places = len(untried)
     waypoints = where_next(placed, heard, untried, places) if untried and places else []
     foreign = _foreign_files(folder)  # which were saved there during the flight
     for name in NEXT_CSV, *NEXT_MISSIONS, NEXT_DIGESTS:

@@ -14,7 +14,7 @@ that adds an independent equation, so a mote that has ended its visit has nothin
 
 import zlib
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import replace
 from functools import cache, partial
 from itertools import groupby
@@ -28,6 +28,7 @@ from frostline.drone.coverage import Cover, date_of
 from frostline.drone.decode import Recovered
 from frostline.drone.erased import ErasedReadings
 from frostline.drone.haul import Haul
+from frostline.drone.held_pages import HeldPages
 from frostline.drone.next_flight import unfetched_since_s
 from frostline.drone.notices import NoticeGate
 from frostline.drone.page_cover import (
@@ -44,6 +45,7 @@ from frostline.drone.page_cover import (
 )
 from frostline.drone.runs import Coverage, Frontier, MoteLog
 from frostline.drone.state import SurveyState
+from frostline.drone.state.deadline import Debt
 from frostline.drone.state.visit_names import VisitName
 from frostline.drone.streams import Item, KnownReadings, Sections, read_listings, read_records, read_stream
 from frostline.drone.verdicts import hours_affected, hours_in_window, window_start_s
@@ -83,6 +85,7 @@ class HeardSoFar(NamedTuple):
     ends: dict[int, VisitEnd | None]
     suspects: set[int]
     indexes: bytes
+    stopped: frozenset[int] = frozenset()  # the motes whose last rounds have sealed nothing
 
 
 class _Read(NamedTuple):
@@ -133,10 +136,13 @@ class Collector:
         self._whole: set[int] = set()  # of `reaching`: those whose last run reaches that far by itself
         self._listed_since_s: dict[int, float] = {}  # by mote: from when it last listed its own readings
         self._stopped: set[int] = set()  # the motes whose last rounds have sealed nothing
+        self._is_stalled = False  # at some point, those were most of the motes that had been met
         self._judged_at = 0  # so many motes that reach
         self._frontier: list[bytes] = []
         self._were_current = {row.mote for row in archive.motes() if row.state == "current"}
         self.plan()
+        fetched_s = unfetched_since_s(survey, archive.chain_if_upheld(), {})
+        self._held = HeldPages(survey, archive, self._haul, self._logs, fetched_s, at_s)
 
     def plan(self) -> None:
         """Work out how far back this flight must read the motes' logs.
@@ -183,11 +189,11 @@ class Collector:
             if client.mark not in (b"", mark) and not has_stored_the_time and log.runs[-1].since_s >= read_s:
                 self.untold_boots[mote] = client.mark, read_s
             self._date_birth(mote)
-            if (
-                log.has_stopped_sealing
-                and client.report.roster_version == self._rosters.members.standing.version
+            members = self._rosters.members
+            if client.report.roster_version == members.standing.version and log.has_stopped_sealing(
+                members.called_s if members.standing.version else 0, read_s
             ):
-                self._stopped.add(mote)
+                self._note_stopped({mote})
         wanted: list[list[int]] = []
         if index.listings:
             with archive.saving():
@@ -204,6 +210,11 @@ class Collector:
             with archive.saving():
                 haul.note(mote, [one for one in copies if page_log.is_copy(one[0])], read_s)
         return len(pages), sum(map(len, wanted))
+
+    def _note_stopped(self, motes: Iterable[int]) -> None:
+        self._stopped.update(motes)
+        witnesses = min(_WITNESSES_OF_A_STOP, self._survey.quorum // 2 + 1)
+        self._is_stalled |= len(self._stopped) >= max(witnesses, len(self._logs) // 2 + 1)
 
     def _current_s(self, mote: int) -> float:
         """The time of the mote's last visit if it was then found `current`, or else -inf.
@@ -364,48 +375,63 @@ class Collector:
     # Between sorties
 
     def heard_so_far(self) -> HeardSoFar:
-        return HeardSoFar(self.heard, self.suspects, zlib.compress(msgspec.msgpack.encode(self._indexes)))
+        indexes = zlib.compress(msgspec.msgpack.encode(self._indexes))
+        return HeardSoFar(self.heard, self.suspects, indexes, frozenset(self._stopped))
 
     def recall(self, heard: HeardSoFar) -> None:
         self.suspects |= heard.suspects
         self.heard |= heard.ends
         self._indexes = msgspec.msgpack.decode(zlib.decompress(heard.indexes), type=dict[int, _Read])
+        with_shares = self._haul.pages_with_shares()  # some of whose batches may be decoded
+
+        def is_wanted(page: bytes) -> bool:
+            return page in with_shares or not self._haul.is_finished(page)
+
         with self._archive.saving():
             for mote, (items, read_s, *_, offered, _) in self._indexes.items():
                 is_retired = mote in self._rosters.members.retired
                 self._logs[mote] = MoteLog.of(items, read_s, self.window_start_s, is_retired, offered)
                 self._date_birth(mote)
                 heads = page_log.parse_items(items)
-                unfinished = [one for one in heads if not self._haul.is_finished(page_log.name_in(one[0]))]
-                self._haul.note(mote, unfinished, read_s)
+                self._haul.note(mote, [one for one in heads if is_wanted(page_log.name_in(one[0]))], read_s)
                 if end := heard.ends[mote]:
                     self.end_visit(mote, end)
+        self._note_stopped(heard.stopped)
 
     # What it can say
 
     def count_short(self) -> int:
         return self._haul.count_short()
 
-    def has_found_nothing_sealing(self) -> bool:
-        """Whether most of the motes met so far show that their last rounds, under the present roster, sealed
-        nothing.
+    def stalled(self) -> set[int]:
+        """The motes whose last rounds, under the present roster, sealed nothing.
+
+        It is empty until they are most of the motes that have been met. The pilot is then told at once.
         """
-        return len(self._stopped) >= min(_WITNESSES_OF_A_STOP, self._survey.quorum // 2 + 1) and (
-            2 * len(self._stopped) > len(self._logs)
-        )
+        return self._stopped if self._is_stalled else set()
+
+    def emptied(self) -> set[int]:
+        """The motes that have given this flight all that they hold."""
+        return {mote for mote, end in self.heard.items() if end}
+
+    def held_debts(self) -> tuple[list[Debt], list[int]]:
+        """What is owed of held readings if the flight lands now, and the motes that it should still meet."""
+        debts = self._held.debts(self._rosters, self.emptied(), self.erased.lacking_pages())
+        return debts, self._held.awaited(debts)
 
     def ranks(self) -> dict[int, tuple[int, int]]:
         return self._haul.ranks()
 
     def is_sure(self) -> bool:
-        """Whether the flight has all that the archive needs: its cover is long enough, and every sealed batch
-        decodes.
+        """Whether the flight has all that the archive needs: its cover is long enough, every sealed batch
+        decodes, and no held readings are owed.
         """
         is_due = len(self.reaching) >= self._judged_at + int(_JUDGED_AGAIN_AFTER * self._judged_at)
         is_due |= self._survey.is_quorum(self._whole)
         if not is_due or not self._survey.is_quorum(self.reaching) or self._haul.lacks_a_sealed_batch():
             return False
         is_sure = max(self.cover().since_s, self.joins_from_s) <= self.needed_s
+        is_sure = is_sure and not self.held_debts()[1]
         self._judged_at = 0 if is_sure else len(self.reaching)
         return is_sure
 
@@ -531,9 +557,11 @@ class Collector:
         visited_s = min(self._indexes[mote].current_s, self._starts.visited_s.get(mote, -inf))
         if visited_s == -inf:
             return set()
-        dates_s = self._logs[mote].dates_s
-        pages = (page for one in self._earlier if one.at_s <= visited_s for page in one.pages)
-        return {page for page in pages if dates_s.get(page, inf) <= recorded_by_s(visited_s)}
+        dates_s, by_s = self._logs[mote].dates_s, recorded_by_s(visited_s)
+        pages = {page for one in self._earlier if one.at_s <= visited_s for page in one.pages}
+        if self._indexes[mote].met_s <= by_s:  # that visit left no date, but the mote has not booted since
+            return pages
+        return {page for page in pages if dates_s.get(page, inf) <= by_s}
 
     def claimed_since_s(self) -> float:
         """How far back the flight has fetched everything, if the motes are believed about when they first

@@ -111,7 +111,9 @@ class CoverChain:
         fetched_s: float = 0,
         undated: Container[int] = (),
         joins_from_s: Mapping[int, float] | None = None,
+        held_since_s: float = inf,
     ) -> None:
+        self.held_since_s = held_since_s  # motes may have unsealed readings of this time that no flight has
         self.joins_from_s = joins_from_s or {}
         self.undated = undated  # flights. Each was at some time after that at which it is filed
         self.covers = covers

@@ -48,6 +48,10 @@ class ErasedReadings:
                 yield from client.fetch(ErasedNotice(some))
         self._untold[client.mote] = sorted(set(spans) - set(home))
 
+    def lacking_pages(self) -> set[bytes]:
+        """The pages that have erased readings which are not known to be in the archive."""
+        return {page for spans in self._untold.values() for page, _, _ in spans}
+
     def with_news(self) -> list[int]:
         """The motes that should be visited again, since more of their erased readings have come home
         meanwhile.

@@ -130,6 +130,7 @@ class FlightResult(NamedTuple):
     open_gaps: list[tuple[int, int]]  # what is left of them without the hours that an earlier flight gave up
     has_a_cover: bool  # it heard a quorum that counts, by a clock and a record that it could trust
     awaited: list[int]  # the motes that may hold what it could not fetch, if it has put no deadline off
+    may_hold: list[int]  # the motes that may have held readings which it has not fetched (held_pages.py)
 
 
 class Flight:
@@ -153,6 +154,7 @@ class Flight:
         self.hours = hours_in_window(survey, self.at_s)
         self.rosters = setup.rosters
         self.rosters.facts.note_survey(survey)
+        self._first_version = self.rosters.members.standing.version
         self.roll_call: RollCall | None = None
         self.briefed: set[int] | None = None  # told a roll call's news, if it had any, and able to pass it on
         self.visits: dict[int, VisitSummary] = {}  # in the order of meeting
@@ -476,7 +478,7 @@ class Flight:
         cover = decoder.cover() if is_upheld else Cover(self.at_s)
         self._note_current(decoder.current() if is_upheld else ())
         missing = decoder.missing(cover)
-        tried_all = self.rosters.members.in_service(self._survey) <= self.visits.keys()
+        tried_all = self._has_tried_all()
         given_up_s = archive.given_up_s()
         with archive.saving():
             if not self._is_dated:
@@ -500,6 +502,9 @@ class Flight:
         if cover.since_s < inf and certain_s < inf:
             self.rosters.deadline.note_certain(self.number, certain_s, decoder.certain_frontier)
         awaited = self._note_fetched(cover)
+        debts, may_hold = decoder.held_debts()
+        self.rosters.deadline.note_debts(debts)
+        self._note_stalled()
         if is_upheld:
             self.rosters.begin_longer_window(self._survey, self._link.now_s())
         self.rosters.members.note_landing()
@@ -515,8 +520,31 @@ class Flight:
         gaps, given_up_hour = archive.gaps(), int(given_up_s // HOUR_S)
         open_gaps = [(max(first, given_up_hour), last) for first, last in gaps if last >= given_up_hour]
         return FlightResult(
-            verdicts, ranks, max(short, default=0), gaps, open_gaps, cover.since_s < inf, awaited
+            verdicts, ranks, max(short, default=0), gaps, open_gaps, cover.since_s < inf, awaited, may_hold
         )
+
+    def _has_tried_all(self) -> bool:
+        """Whether this flight has asked every mote that may still hold something.
+
+        A real drone does not know where it has flown. To it a mote that it did not hear may be off the route,
+        until a roll call has written that mote off.
+        """
+        members = self.rosters.members
+        if not self._is_real:
+            return members.in_service(self._survey) <= self.visits.keys()
+        motes = {mote for mote in members.in_service(self._survey) if mote in members.standing}
+        return motes <= self.decoder.emptied()
+
+    def _note_stalled(self) -> None:
+        """Record the motes whose last rounds have sealed nothing, for `fly` and every status to report.
+
+        An earlier flight's finding stands until those motes or a quorum are met, or the roster changes.
+        """
+        deadline, met = self.rosters.deadline, self.decoder.emptied()
+        earlier = set() if self._survey.is_quorum(met) else deadline.stalled - met
+        stalled = (earlier | self.decoder.stalled()) - self.rosters.members.retired
+        is_cured = self.rosters.members.standing.version != self._first_version
+        deadline.note_stalled(set() if is_cured else stalled)
 
     def _note_numbering(self) -> None:
         """Record since when the motes have numbered their readings, so that older ids are not taken for

@@ -176,6 +176,15 @@ class Haul:
         page = self._known(name)
         return page is not None and bool(page.rebuilt)
 
+    def pages_with_shares(self) -> set[bytes]:
+        """The pages of which the archive keeps shares, because it has yet to decode them in full."""
+        names = self._archive.names_of_codewords()
+        return {_page_of(name) for name in names if name == _key_of(_page_of(name))}
+
+    def undecoded_open_pages(self) -> list[bytes]:
+        """The pages that could not seal in their own rounds, and of which some batch is not decoded."""
+        return [page.name for page in self._open.values() if page.is_open and page.held & ~page.decoded]
+
     def has_sealed(self, name: bytes) -> bool:
         page = self._known(name)
         return page is not None and bool(page.marked_sealed | page.said_sealed.twice)

@@ -103,7 +103,7 @@ def next_flight(
     `damaged_hours` are as `Archive.damaged_hours` gives them.
     """
     holding = HoldingTime.of(survey)
-    unfetched_s = unfetched_since_s(survey, flights, damaged_hours or {})
+    unfetched_s = min(unfetched_since_s(survey, flights, damaged_hours or {}), flights.held_since_s)
     if flights.covers:  # motes are emptied after the take-off, from which the window is counted
         unfetched_s = min(unfetched_s, max(cover.at_s for cover in flights.covers))
     due_s = min(unfetched_s + survey.windows.after(unfetched_s), latest_s)

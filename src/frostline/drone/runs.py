@@ -30,9 +30,11 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from frostline.drone.coverage import SETTLES_WITHIN_S
 from frostline.drone.late_votes import LateVoteReader, VoidVote
 from frostline.formats import page_log
 from frostline.formats.page_log import AFTER_BOOT, CANNOT_SEAL, CLOSES_SHARE, KIND_BITS, OPENS_SHARE
+from frostline.formats.reading import TICK_S
 from frostline.mote.store.stream import LOSS, NOTHING
 
 FRONTIER_PAGES = 4  # the last of a chain up to its frontier, of which most motes have one
@@ -58,6 +60,7 @@ class MoteLog:
     unsealed: set[bytes] = field(
         default_factory=set
     )  # pages of which it knows that no batch sealed in their round
+    open_pages: set[bytes] = field(default_factory=set)  # of those: the ones whose rounds could not seal
     is_witness: bool = True  # of the order of pages, for other motes
     boot: Run | None = None  # the last run that begins with the first record of a boot
     void: list[VoidVote] = field(default_factory=list)
@@ -111,6 +114,7 @@ class MoteLog:
                         pages.append(name)
                 if marks & CANNOT_SEAL:
                     log.unsealed.add(name)
+                    log.open_pages.add(name)
                 late.note_share(record)
             elif kind == page_log.OUTCOME and not page_log.sealed_in(record):
                 log.unsealed.add(name)
@@ -137,11 +141,17 @@ class MoteLog:
         void = [one._replace(since_s=inf) if to_join else one for one in self.void if not one.was_offered]
         return replace(self, void=void) if self.void else self
 
-    @property
-    def has_stopped_sealing(self) -> bool:
-        """Whether the mote knows that none of its last few rounds sealed."""
+    def has_stopped_sealing(self, since_s: float, now_s: float) -> bool:
+        """Whether the mote knows that none of its last few rounds sealed, or that its last could not seal and
+        was long ago.
+
+        Rounds before `since_s`, as before a roll call, say nothing of now.
+        """
         last = self.series[-1][-_ROUNDS_OF_A_STOP:]
-        return len(last) == _ROUNDS_OF_A_STOP and self.unsealed.issuperset(last)
+        if not last or (began_s := page_log.tick_in(last[-1]) * TICK_S) < since_s:
+            return False
+        has_waited = last[-1] in self.open_pages and began_s < now_s - SETTLES_WITHIN_S
+        return has_waited or (len(last) == _ROUNDS_OF_A_STOP and self.unsealed.issuperset(last))
 
     def date_birth(self, items: bytes, met_s: float) -> None:
         """Record that the mote's very first boot had happened by `met_s`, if its log shows that boot."""

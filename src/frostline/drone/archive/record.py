@@ -360,7 +360,9 @@ class Record:
         has_emptied_all = all(mote in emptied for (mote,) in self._run("SELECT mote FROM motes").fetchall())
         fetched_s = self.dates().fetched_s(rosters.in_doubt_from_s, has_emptied_all)
         covers = doubted(chain.covers, rosters.in_doubt_from_s, rosters)
-        return CoverChain(covers, chain.unwatched_s, fetched_s, chain.undated, chain.joins_from_s)
+        return CoverChain(
+            covers, chain.unwatched_s, fetched_s, chain.undated, chain.joins_from_s, chain.held_since_s
+        )
 
     @remembered("flights", "rosters")
     def chain_if_upheld(self) -> CoverChain:
@@ -371,8 +373,9 @@ class Record:
         rosters, covers = self._rosters(), self.dates().covers
         if rosters.deadline.reopened_s is not None:  # as a merge leaves it, for the next flight to write
             covers = doubted(covers, rosters.deadline.reopened_s, rosters)
+        held_s = rosters.deadline.held_since_s
         unwatched_s, dates = rosters.deadline.unwatched_s or 0, self.dates()
-        return CoverChain(covers, unwatched_s, dates.fetched_s(), dates.undated, dates.joins_from_s)
+        return CoverChain(covers, unwatched_s, dates.fetched_s(), dates.undated, dates.joins_from_s, held_s)
 
     def given_up_s(self) -> float:
         """The time before which flights no longer try to fill gaps, because a flight over every mote has

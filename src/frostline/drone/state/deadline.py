@@ -6,19 +6,33 @@ such as which motes (*holders*) may still have unfetched readings. It also keeps
 is *voided*, or cancelled, because the motes may have had a roster that the drone did not know.
 
 Invariants:
-- `holders`, `emptied_s` and `claimed_s` bear on the deadline only, and never on a verdict.
+- `holders`, `emptied_s`, `claimed_s` and `debts` bear on the deadline only, and never on a verdict.
 - If a flight comes into doubt, `void_since` takes back every time that it gave.
 - `certain_since_s` holds only for a survey of at most `certain_ids` motes.
 
 In a merge, a mote that either team must still empty stays a holder, and the earlier `emptied_s` is kept.
+Each team's debts and stalled motes stay too, until a flight has met those motes.
 """
 
 from collections.abc import Iterable, Mapping, Sequence
+from itertools import groupby
+from math import inf
+from typing import NamedTuple
 
 from msgspec import Struct
 
 from frostline.drone.coverage import whole_hour_s
 from frostline.mote.time.clock import LAST_S
+
+
+class Debt(NamedTuple):
+    """Motes that may have held readings which a flight has not fetched (held_pages.py)."""
+
+    since_s: float  # the next flight is due a window after this, until enough of the motes have been met
+    found_s: float  # the take-off of the flight that saw the signs
+    unmet: list[int]
+    pages: list[bytes]  # that are known to be lacking
+    is_quiet: bool = False  # the only sign is that nothing has sealed lately
 
 
 class Deadline(Struct):
@@ -34,6 +48,19 @@ class Deadline(Struct):
     holders: set[int] | None = None  # motes that may hold what no flight has fetched. None is all in service
     emptied_s: float = 0  # by when each of the holders had last given all that it held
     claimed_s: float = 0  # the last take-off that left nothing, by the word of motes that were newly met
+    debts: list[Debt] = []
+    stalled: set[int] = set()  # the motes whose last rounds had sealed nothing, when flights last met them
+
+    @property
+    def held_since_s(self) -> float:
+        """The time since which motes may have held readings that no flight has fetched."""
+        return min((one.since_s for one in self.debts), default=inf)
+
+    def note_debts(self, debts: list[Debt]) -> None:
+        self.debts = debts
+
+    def note_stalled(self, motes: set[int]) -> None:
+        self.stalled = motes
 
     def void_since(self, since_s: int) -> None:
         """Record that the flights since `since_s` may have left sealed readings behind, and so move no
@@ -125,3 +152,5 @@ class Deadline(Struct):
         holders = [team.holders for team in teams if team.holders is not None]
         self.holders = set[int]().union(*holders) if len(holders) == len(teams) else None
         self.emptied_s = min(team.emptied_s for team in teams)
+        self.debts = [one for one, _ in groupby(sorted(one for team in teams for one in team.debts))]
+        self.stalled = set[int]().union(*(team.stalled for team in teams))

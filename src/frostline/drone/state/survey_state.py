@@ -260,14 +260,15 @@ class SurveyState:
         """Record that the archive lacks the mote's last visit, and so has missed a flight. Return whether
         that is news.
 
-        `true_s` is that visit's time by this drone's clock. Whatever the clocks say, it must have come after
-        this archive's own last visit to the mote.
+        `true_s` is that visit's time by this drone's clock. A mote remembers only its last visit, which may
+        hide an earlier one that called the roll. So all the time since this archive's own last visit to the
+        mote is in doubt.
         """
         name, staleness = VisitName.unpack(told.visit_name), self.staleness
         if not staleness.note_reported(mote, told):
             return False
         after_s = self.clocks.set_s.get(mote, 0) + SURELY_LATER_S
-        missed_s = min(max(told.visited_s, after_s), true_s, take_off_s)
+        missed_s = min(after_s, true_s, take_off_s)
         self._doubt(told.visited_s, max(told.visited_s, true_s, after_s), missed_s)
         if name:
             staleness.note_missed_name(name)

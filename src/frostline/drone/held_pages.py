@@ -1,0 +1,127 @@
+"""Working out whether a flight may have left held readings behind, so that it must not put the next one off.
+
+A page that cannot seal is *held* once more than a quorum of motes have stored it. Its sources may then erase
+their readings, and the other motes keep it only for a window. A quorum decodes every sealed page, but it
+need not even know of a held one, which the far side of a partition may have stored. So a flight looks for
+these signs among the motes that it has met, and leaves a `Debt` for the others (journal/held-pages-owed.md):
+
+1. It knows of an unsealed page that it has not decoded.
+2. Most of its motes could not seal for a time, so the rest may have been apart, with pages of their own.
+3. The numbers of an unmet source's readings have a hole, which the source may have erased.
+4. No page has sealed lately, so nothing shows that the mesh is still joined.
+
+An *open* page is one that could not seal in its own round.
+"""
+
+from collections.abc import Collection, Iterator, Mapping
+
+from frostline.drone.archive import Archive
+from frostline.drone.archive.sources import accounts_of
+from frostline.drone.haul import Haul
+from frostline.drone.runs import MoteLog
+from frostline.drone.state import SurveyState
+from frostline.drone.state.deadline import Debt
+from frostline.formats.page_log import tick_in
+from frostline.formats.reading import TICK_S
+from frostline.formats.survey import HOUR_S, Survey
+
+_MARGIN_S = 2 * HOUR_S  # for which motes keep a page beyond the window
+
+
+class HeldPages:
+    """The debts of one flight, which took off at `at_s`. Earlier flights put the deadline off to a window
+    after `since_s`.
+
+    `logs` has what the flight has read of each mote, and grows as it flies.
+    """
+
+    def __init__(
+        self,
+        survey: Survey,
+        archive: Archive,
+        haul: Haul,
+        logs: Mapping[int, MoteLog],
+        since_s: float,
+        at_s: float,
+    ) -> None:
+        self._survey, self._archive, self._haul, self._logs = survey, archive, haul, logs
+        self._since_s, self._at_s = since_s, at_s
+        self._window_s = survey.windows.at(at_s)
+        self._seen_before = haul.pages_with_shares()
+        self._too_few = survey.stripe_quorum  # voters for a page to be held
+
+    def debts(self, rosters: SurveyState, met: Collection[int], erased: Collection[bytes]) -> list[Debt]:
+        """What is owed if the flight lands now, by earlier flights' signs and by its own.
+
+        It has emptied the motes in `met`, whose sources have `erased` readings of these pages.
+        """
+        members = rosters.members
+        unmet = {mote for mote in members.in_service(self._survey) if mote in members.standing} - set(met)
+        sealed_s = max(map(_named_s, filter(self._haul.has_sealed, self._pages())), default=0)
+        earlier = [
+            one
+            for one in rosters.deadline.debts
+            if one.found_s + self._window_s >= self._at_s and not (one.is_quiet and sealed_s > one.found_s)
+        ]
+        own = Debt(self._since_s, self._at_s, sorted(unmet), sorted(self._undecoded(met, erased)))
+        if len(unmet) <= self._too_few or own.pages or self._could_not_seal() or self._has_holes(unmet):
+            earlier.append(own)
+        elif sealed_s < self._at_s - _MARGIN_S:
+            earlier.append(own._replace(since_s=max(self._since_s, sealed_s), is_quiet=True))
+        return list(self._unpaid(earlier, unmet))
+
+    def awaited(self, debts: Collection[Debt]) -> list[int]:
+        """The motes to meet at once. A mesh that is only quiet can wait while half of the window is left."""
+        half_s = self._at_s - self._window_s / 2
+        due = (one for one in debts if not one.is_quiet or one.since_s < half_s)
+        return sorted({mote for one in due for mote in one.unmet})
+
+    def _unpaid(self, debts: list[Debt], unmet: set[int]) -> Iterator[Debt]:
+        with_shares = self._haul.pages_with_shares()
+        for one in debts:
+            motes = [mote for mote in one.unmet if mote in unmet]
+            pages = [page for page in one.pages if page in with_shares or not self._haul.is_decoded(page)]
+            if len(motes) > self._too_few or (motes and pages):
+                yield one._replace(unmet=motes, pages=pages)
+
+    def _pages(self) -> set[bytes]:
+        return {page for log in self._logs.values() for series in log.series for page in series}
+
+    def _is_new(self, page: bytes) -> bool:
+        return _named_s(page) + TICK_S > self._since_s
+
+    def _undecoded(self, met: Collection[int], erased: Collection[bytes]) -> set[bytes]:
+        """The open pages that are lacking, and that may be held. An old name may be a slow clock's."""
+        pages = {page for page in erased if self._is_new(page) and not self._haul.is_decoded(page)}
+        for page in self._haul.undecoded_open_pages():
+            lacking = sum(page not in self._logs[mote].open_pages for mote in met)
+            if self._survey.motes - lacking > self._too_few and (
+                self._is_new(page) or page not in self._seen_before
+            ):
+                pages.add(page)
+        return pages
+
+    def _could_not_seal(self) -> bool:
+        """Whether most motes have a new open page that is still unsealed.
+
+        A page that has sealed since is no sign, since fewer than a quorum of the roster lack it.
+        """
+        pages = set[bytes]().union(*(log.open_pages for log in self._logs.values()))
+        pages = {page for page in pages if self._is_new(page) and not self._haul.has_sealed(page)}
+        return 2 * sum(not pages.isdisjoint(log.open_pages) for log in self._logs.values()) > len(self._logs)
+
+    def _has_holes(self, unmet: set[int]) -> bool:
+        """Whether an unmet source's readings are lacking, though later ones have come home.
+
+        A fresh hole is left to the next flight, since it is usually a reading that waits for another round.
+        """
+        return any(
+            hole.from_s < self._at_s - _MARGIN_S and hole.until_s > self._since_s - _MARGIN_S
+            for mote, account in accounts_of(self._archive).items()
+            if mote in unmet
+            for hole in account.holes
+        )
+
+
+def _named_s(page: bytes) -> int:
+    return tick_in(page) * TICK_S
