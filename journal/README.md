@@ -162,6 +162,7 @@ Of designs that have been replaced:
 - [Merging archives](archive-merge.md)
 - [The survey state has six subjects](survey-state.md)
 - [A visit has a name](visit-names.md)
+- [Held pages are owed](held-pages-owed.md)
 - [Changing a running survey](changing-a-survey.md)
 - [The simulator is no part of the testbed](simulator-apart.md)
 

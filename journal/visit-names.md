@@ -59,7 +59,7 @@ A visit's bytes are six pages of SQLite's log. The processor time still grows, s
 A name shows that a flight was missed, and not when. The time still decides which of the archive's own flights are doubted, so it is taken from the mote and corrected by how far the mote's clock is out.
 I took that rule to be sound, and a new test showed that it was not. It corrected the time only once the drone's own clock was trusted. So if the first mote on the route told of a roll call by a fast clock, an earlier flight kept a false `complete`. It now corrects it always, and never to before the archive's own last visit.
 
-To doubt every flight since that last visit would need no clock at all. But where each flight meets only a quorum, restoring a backup would then withdraw weeks of true verdicts. That was not built.
+To doubt every flight since that last visit would need no clock at all. But where each flight meets only a quorum, restoring a backup would then withdraw weeks of true verdicts. That was not built at first, and [now is](bugs/a105-a-visit-hides-a-roll-call.md), since a later visit can hide the roll call.
 
 ## An archive that has lost its last flights
 Nothing dates such a flight, so the merge now voids every cover as a recovery does. That costs true verdicts where no roll was called, and `unconfirmed` is false in neither history.

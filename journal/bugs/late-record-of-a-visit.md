@@ -7,7 +7,6 @@ So a boot that the last flight had cleared was judged again, by a flight that mi
 
 **Mend.** The record may be up to 20 seconds later than the opening. A boot, a round's vote and a second visit do not fit in that time.
 
-**Still open.** A flight tells its first few motes the time only when it comes back to them, once it trusts its clock. Their records are then later still, and their boots are judged again. That errs on the safe side.
-Two health reports of one boot would show that nothing had happened, but that comparison allows for stalls and drift, and no mote's standing should rest on it.
+**The rest** was [A106](a106-a-cleared-boot-is-judged-again.md).
 
 **Test.** `tests/drone/test_cleared_boots.py`.

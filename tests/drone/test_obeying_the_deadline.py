@@ -1,7 +1,8 @@
 """An operator who obeys every exit code, warning and deadline loses no sealed or held reading (promise 3).
 
 The oracle knows only what the sources told their sensors. Other motes need keep a page for no longer than the
-window and its margin, so each sealed reading, and each held one that its source has erased, must be home by then.
+window and its margin, so each sealed reading, and each held one that its source has erased, must be
+home by then.
 
 `python -m tests.drone.test_obeying_the_deadline FIRST LAST` plays more seeds.
 """
@@ -128,6 +129,20 @@ def test_the_deadline_stays_until_the_motes_that_may_hold_a_page_have_been_met(t
     assert not field.facts("--trust-clock", route=range(6))["may_hold"]
     with open_archive(field.path) as archive:
         assert field.erased_s.keys() <= {one.reading for one in archive.readings()}
+
+
+def test_a_later_sortie_still_lacks_a_page_of_which_only_some_batches_are_decoded(tmp_path, monkeypatch):
+    field = Operator(tmp_path, monkeypatch, 0)
+    field.apart = set(range(7))
+    field.log(1)
+    field.hold_and_erase(0, [])
+    field.fly("--trust-clock", "--sortie", "1/2", route=[6])
+    with open_archive(field.path, create=True) as archive, archive.saving():
+        for name in (lacking := archive.names_of_codewords()):
+            archive.add_batch(name._replace(number=1), [])
+    field.fly("--trust-clock", "--sortie", "2/2", route=range(7, 13))
+    with open_archive(field.path) as archive:
+        assert len(archive.rosters().deadline.debts[0].pages) == len(lacking) > 0
 
 
 if __name__ == "__main__":
