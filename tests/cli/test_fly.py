@@ -12,6 +12,7 @@ from unittest.mock import Mock
 
 import pytest
 
+from checks.exits import says_to_come_back
 from frostline.csv_files import rows_of
 from frostline.drone.archive import open_archive
 from frostline.drone.flight import Flight
@@ -55,7 +56,7 @@ def facts(run: Path, out: Path, *arguments: str) -> dict[str, Any]:
     result = fly(run, out, "--json", *arguments)
     assert result.stderr == ""
     told = json.loads(result.stdout)
-    assert result.returncode == (0 if told["complete"] else 1)
+    assert result.returncode == (0 if told["complete"] and not says_to_come_back(told) else 1)
     return told
 
 

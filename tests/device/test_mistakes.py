@@ -664,7 +664,9 @@ def test_a_backup_from_before_a_change_of_key_is_refused(desk: Desk, route, lead
     assert (
         keys_of(desk, *ALL) == before and "OLD ARCHIVE: no mote counts" in desk.fly_with_the_backup().stdout
     )
-    assert desk.fly().exit_code == 0 and rosters_of(desk).members.standing.version == 0
+    facts = desk.facts()
+    assert facts["complete"] and all("key is NOT changed yet" in one["what"] for one in facts["warnings"])
+    assert rosters_of(desk).members.standing.version == 0
 
 
 @pytest.mark.slow

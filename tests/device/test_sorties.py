@@ -89,7 +89,7 @@ def test_sorties_without_numbers_write_nobody_off(desk: Desk) -> None:
     desk.seal(4)
     assert desk.facts("--trust-clock", route=THIRDS[1])["motes"]["current"] == 3
     assert "will write nobody off" in first.output
-    assert last.exit_code == 0 and "FLY AGAIN: no roll call: it would write off motes 3, 4, 5," in last.output
+    assert last.exit_code == 1 and "FLY AGAIN: no roll call: it would write off motes 3, 4, 5," in last.output
 
 
 @pytest.mark.parametrize("sortie", ["0/3", "4/3", "2", "second", ""])

@@ -5,6 +5,7 @@ from contextlib import nullcontext
 
 import pytest
 
+from frostline.drone.held_pages import HeldPages
 from tests.support.commands import told_in_json
 from tests.support.statements import Field, killed_when
 
@@ -17,6 +18,8 @@ def test_it_falls_back_with_the_verdicts_and_goes_on_once_all_are_met(tmp_path, 
     def due_at():
         return told_in_json("status", field.survey.parent)["next_flight"]["due_at"]
 
+    # The partition would keep the deadline anyway, for the sake of held readings.
+    monkeypatch.setattr(HeldPages, "debts", lambda *_: [])
     options = "--motes", 10, "-k", 10, "--quorum", 4, "--holders", 2, "--window-hours", 12
     field = Field(tmp_path, monkeypatch, options)
     field.log(1.5, 0)

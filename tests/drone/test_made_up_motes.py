@@ -53,6 +53,7 @@ def test_a_batch_that_only_the_last_of_a_quorum_hold_is_not_missed(
         [(2, 2)],
         True,
         [],
+        [],
     )
     flown = fly(made_up(holdings), tmp_path / "long", MORE)
     assert flown.verdicts == {"complete"} and found(flown) == ids(common, rare)

@@ -43,7 +43,7 @@ _UNDECIDED = (
     "No round had sealed it yet",
     "A healthy mesh seals within 90 minutes. The next flight will tell.",
 )
-CAUSES = _SILENT[0], _NO_LINK[0], _TOO_FEW[0], _STALLED[0], _NO_ROUND_SEALED[0], LATE[0], _UNDECIDED[0]
+CAUSES = _SILENT[0], _NO_LINK[0], _TOO_FEW[0], _STALLED[0], LATE[0], _UNDECIDED[0]
 _FEW_READINGS = 100  # of one mote, which are as quickly read as searched
 _UNHEARD = "silent", "retired"
 _TROUBLES = {
@@ -151,7 +151,7 @@ class ArchiveView:
 
     def waiting(self, survey: Survey | None) -> list[Waiting]:
         """The pending readings by cause, the largest first, from the motes' own counts when last heard."""
-        of_the_mesh = self.stoppage(survey) if survey else None
+        of_the_mesh = self._lack_of_motes(survey) if survey else None
         sources = defaultdict(list)
         for row in self.motes:
             if row.health and row.health.pending:
@@ -170,7 +170,16 @@ class ArchiveView:
         return sorted(lines, key=lambda line: -line.readings)
 
     def stoppage(self, survey: Survey) -> tuple[str, str] | None:
-        """What keeps the whole mesh from sealing, and its cure, or None.
+        """What keeps the mesh from sealing, and its cure, or None.
+
+        If the flight met sources that had waited, their own word says more than the other motes' rounds.
+        """
+        has_met_one = any(self.motes[mote].state in ("current", "behind") for mote in self.late)
+        is_stalled = self.state is not None and self.state.deadline.stalled and not has_met_one
+        return self._lack_of_motes(survey) or (_NO_ROUND_SEALED if is_stalled else None)
+
+    def _lack_of_motes(self, survey: Survey) -> tuple[str, str] | None:
+        """Why too few motes may be present for a seal, and the cure, or None.
 
         Motes that no flight has called count as present, since they may well be there.
         """
@@ -179,9 +188,7 @@ class ArchiveView:
         in_service = max(len(self.motes), survey.motes) - self.visits["retired"] - len(self.unused)
         if in_service - self.visits["silent"] < fewest_holders(in_service, 0, survey.holders):
             return _TOO_FEW
-        if self.silent_members > most_silent(survey.quorum):
-            return _STALLED
-        return _NO_ROUND_SEALED if self.state and self.state.deadline.stalled else None
+        return _STALLED if self.silent_members > most_silent(survey.quorum) else None
 
     def _troubles(self, rows: list[MoteRow]) -> Iterator[tuple[str, int]]:
         reported = [row for row in rows if row.mote in self.reports]

@@ -30,7 +30,7 @@ _MARGIN_S = 2 * HOUR_S  # for which motes keep a page beyond the window
 
 class HeldPages:
     """The debts of one flight, which took off at `at_s`. Earlier flights put the deadline off to a window
-    after `since_s`.
+    after `fetched_s`.
 
     `logs` has what the flight has read of each mote, and grows as it flies.
     """
@@ -41,11 +41,12 @@ class HeldPages:
         archive: Archive,
         haul: Haul,
         logs: Mapping[int, MoteLog],
-        since_s: float,
+        fetched_s: float,
         at_s: float,
     ) -> None:
         self._survey, self._archive, self._haul, self._logs = survey, archive, haul, logs
-        self._since_s, self._at_s = since_s, at_s
+        self._fetched_s, self._at_s = fetched_s, at_s
+        self._emptied_s = archive.emptied_s()
         self._window_s = survey.windows.at(at_s)
         self._seen_before = haul.pages_with_shares()
         self._too_few = survey.stripe_quorum  # voters for a page to be held
@@ -63,11 +64,13 @@ class HeldPages:
             for one in rosters.deadline.debts
             if one.found_s + self._window_s >= self._at_s and not (one.is_quiet and sealed_s > one.found_s)
         ]
-        own = Debt(self._since_s, self._at_s, sorted(unmet), sorted(self._undecoded(met, erased)))
-        if len(unmet) <= self._too_few or own.pages or self._could_not_seal() or self._has_holes(unmet):
+        since_s = max(self._fetched_s, min((self._emptied_s.get(mote, 0) for mote in unmet), default=0))
+        own = Debt(since_s, self._at_s, sorted(unmet), sorted(self._undecoded(met, erased, since_s)))
+        are_few = len(unmet) <= self._too_few  # so that only the pages which it knows of can be held
+        if are_few or own.pages or self._could_not_seal(since_s) or self._has_holes(unmet, since_s):
             earlier.append(own)
         elif sealed_s < self._at_s - _MARGIN_S:
-            earlier.append(own._replace(since_s=max(self._since_s, sealed_s), is_quiet=True))
+            earlier.append(own._replace(since_s=max(since_s, sealed_s), is_quiet=True))
         return list(self._unpaid(earlier, unmet))
 
     def awaited(self, debts: Collection[Debt]) -> list[int]:
@@ -87,36 +90,35 @@ class HeldPages:
     def _pages(self) -> set[bytes]:
         return {page for log in self._logs.values() for series in log.series for page in series}
 
-    def _is_new(self, page: bytes) -> bool:
-        return _named_s(page) + TICK_S > self._since_s
-
-    def _undecoded(self, met: Collection[int], erased: Collection[bytes]) -> set[bytes]:
+    def _undecoded(self, met: Collection[int], erased: Collection[bytes], since_s: float) -> set[bytes]:
         """The open pages that are lacking, and that may be held. An old name may be a slow clock's."""
-        pages = {page for page in erased if self._is_new(page) and not self._haul.is_decoded(page)}
+        pages = {page for page in erased if _is_after(page, since_s) and not self._haul.is_decoded(page)}
         for page in self._haul.undecoded_open_pages():
             lacking = sum(page not in self._logs[mote].open_pages for mote in met)
             if self._survey.motes - lacking > self._too_few and (
-                self._is_new(page) or page not in self._seen_before
+                _is_after(page, since_s) or page not in self._seen_before
             ):
                 pages.add(page)
         return pages
 
-    def _could_not_seal(self) -> bool:
+    def _could_not_seal(self, since_s: float) -> bool:
         """Whether most motes have a new open page that is still unsealed.
 
         A page that has sealed since is no sign, since fewer than a quorum of the roster lack it.
         """
         pages = set[bytes]().union(*(log.open_pages for log in self._logs.values()))
-        pages = {page for page in pages if self._is_new(page) and not self._haul.has_sealed(page)}
+        pages = {page for page in pages if _is_after(page, since_s) and not self._haul.has_sealed(page)}
         return 2 * sum(not pages.isdisjoint(log.open_pages) for log in self._logs.values()) > len(self._logs)
 
-    def _has_holes(self, unmet: set[int]) -> bool:
+    def _has_holes(self, unmet: set[int], since_s: float) -> bool:
         """Whether an unmet source's readings are lacking, though later ones have come home.
 
         A fresh hole is left to the next flight, since it is usually a reading that waits for another round.
+        One from before the window is past help.
         """
+        since_s = max(since_s, self._at_s - self._window_s)
         return any(
-            hole.from_s < self._at_s - _MARGIN_S and hole.until_s > self._since_s - _MARGIN_S
+            hole.from_s < self._at_s - _MARGIN_S and hole.until_s > since_s - _MARGIN_S
             for mote, account in accounts_of(self._archive).items()
             if mote in unmet
             for hole in account.holes
@@ -125,3 +127,7 @@ class HeldPages:
 
 def _named_s(page: bytes) -> int:
     return tick_in(page) * TICK_S
+
+
+def _is_after(page: bytes, since_s: float) -> bool:
+    return _named_s(page) + TICK_S > since_s
