@@ -6,7 +6,7 @@
 
 **The cause.** The notices that let a mote erase took no account of the archive's state, and the advice allowed replacing it.
 
-**The fix.** No notice is sent while the archive is old or lacks a flight (`drone/notices.py`). A cut-off mote may be met before anything shows that, so all advice is now to merge. A flight over all motes ends the doubt and used to say nothing; it now says `MERGE`.
+**The fix.** No notice is sent while the archive is old or lacks a flight (`drone/notices.py`). A cut-off mote may be met before anything shows that, so all advice is now to merge.
 
 **What it cost.** Until the merge, or a flight over all motes, a full mote that cannot seal goes on refusing readings, and pending readings are listed again at each visit.
 

@@ -16,7 +16,7 @@ from frostline.formats.numbers import serial_of
 from frostline.formats.reading import salt_of
 from frostline.mote.view import MoteView
 from tests.support.commands import frostline
-from tests.support.statements import Field, killed_at_commit, killed_when
+from tests.support.statements import Field, after_each_commit, killed_at_commit, killed_when
 
 pytestmark = pytest.mark.slow
 
@@ -112,15 +112,45 @@ def test_an_archive_that_is_known_to_be_old_lets_nothing_be_erased(tmp_path, mon
     assert (LONE, "take_archived") in field.told
 
 
-def test_a_flight_over_all_motes_says_to_merge_the_flight_that_its_archive_lacks(tmp_path, monkeypatch):
-    field = Field(tmp_path, monkeypatch)
-    field.fly("--trust-clock")
-    old = field.path.read_bytes()
-    field.log(1, 0)
-    assert "MERGE" not in field.fly().stdout
-    field.path.write_bytes(old)
-    field.log(1, 0)
-    assert ["MERGE: " in field.fly().stdout for _ in range(2)] == [True, False]
+@pytest.mark.parametrize("met", [5, 6])
+def test_an_archive_that_missed_a_flight_is_called_old(tmp_path, monkeypatch, met):
+    field, backup = Field(tmp_path, monkeypatch), tmp_path / "backup.sqlite"
+    field.fly()
+    shutil.copy(field.path, backup)
+    field.log(1, 4)
+    field.fly()
+    field.log(1, 4)
+    shutil.copy(backup, field.path)
+    said = field.fly("--trust-clock", route=range(met)).stdout
+    assert f"{6 - met} silent" in said and "OLD ARCHIVE" in said
+    assert ("OLD ARCHIVE" in field.fly("--trust-clock", route=range(met)).stdout) == (met < 6)
+
+
+@pytest.mark.parametrize("told", [1, 6])
+def test_a_damaged_log_of_a_killed_flight_costs_no_reading(tmp_path, monkeypatch, told):
+    """The copy is what a power cut would leave, at the first commit after so many motes were told."""
+    field, left, fetched = Field(tmp_path, monkeypatch), tmp_path / "left", []
+    field.fly()
+    taken, take = {field.offer(mote) for mote in field.all}, MoteView.take_archived
+
+    def note(view, notice):
+        fetched.extend(next(host for host in field.hosts.values() if host.mote._view is view).pending())
+        take(view, notice)
+
+    def copy_once(_):
+        if len(fetched) == told and not left.exists():
+            shutil.copytree(field.path.parent, left, ignore=shutil.ignore_patterns("*-shm"))
+
+    monkeypatch.setattr(MoteView, "take_archived", note)
+    with after_each_commit(copy_once):
+        field.fly()
+    raw = bytearray((log := left / "archive.sqlite-wal").read_bytes())
+    raw[100] ^= 1  # in its first page
+    log.write_bytes(raw)
+    assert set(fetched[:told]) <= field.export("left")[0]
+    field.forget_archives()
+    field.fly(out="left")
+    assert field.export("left")[0] == taken
 
 
 def test_a_check_and_a_flight_name_a_log_that_the_file_needs_or_that_was_set_aside(tmp_path, monkeypatch):

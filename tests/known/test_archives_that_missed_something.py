@@ -12,21 +12,6 @@ from tests.support.statements import Field, after_each_commit
 pytestmark = pytest.mark.slow
 
 
-@pytest.mark.parametrize("met", [5, pytest.param(6, marks=known_bug("A110"))])
-def test_an_archive_that_missed_a_flight_is_called_old(tmp_path, monkeypatch, met):
-    field, backup = Field(tmp_path, monkeypatch), tmp_path / "backup.sqlite"
-    field.fly()
-    shutil.copy(field.path, backup)
-    field.log(1, 4)
-    field.fly()
-    field.log(1, 4)
-    shutil.copy(backup, field.path)
-    said = field.fly("--trust-clock", route=range(met)).stdout
-    assert f"{6 - met} silent" in said
-    with promised():
-        assert "OLD ARCHIVE" in said
-
-
 @pytest.mark.parametrize("flips", [False, pytest.param(True, marks=known_bug("A111"))])
 def test_a_damaged_log_of_a_killed_flight_costs_no_reading_unsaid(tmp_path, monkeypatch, flips):
     """The copy is what a power cut would leave, just after the commit that has the last reading."""

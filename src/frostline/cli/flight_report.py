@@ -20,7 +20,7 @@ from frostline.drone.archive.file import log_lines
 from frostline.drone.archive.sources import accounts_of, doubts_by_hour, source_lines
 from frostline.drone.change_progress import ChangeProgress
 from frostline.drone.coverage import in_hours, name_spans
-from frostline.drone.flight import MERGE_THE_NEWEST, Flight, FlightResult, FlightSetup
+from frostline.drone.flight import Flight, FlightResult, FlightSetup
 from frostline.drone.next_flight import NextFlight, next_flight
 from frostline.drone.waits import late_motes
 from frostline.errors import UserError
@@ -187,8 +187,6 @@ def lines_of(
     yield f"archive: {Path(facts['folder']) / ARCHIVE}"
     yield from facts["damage"]
     yield from log_lines(Path(facts["folder"]) / ARCHIVE)
-    if facts["has_lacked_a_flight"] and not facts["has_missed_a_flight"] and not facts["has_old_record"]:
-        yield f"MERGE: motes have told of a flight that this archive lacks. If you can, {MERGE_THE_NEWEST}"
     if facts["is_dated"]:
         yield f"next flight: {NextFlight(**facts['next_flight']).describe()}"
     is_sound = facts["is_dated"] and not facts["has_old_record"] and not facts["has_missed_a_flight"]

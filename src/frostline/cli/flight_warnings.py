@@ -166,6 +166,12 @@ def _of_the_archive(facts: _Facts, name: _Namer) -> Iterator[FlightWarning]:
             f" {name(facts['yet_to_meet'])}; if over half a quorum are wiped or retired first, the hours near"
             " that flight stay unconfirmed",
         )
+    elif facts.get("has_lacked_a_flight"):
+        yield FlightWarning(
+            ARCHIVE,
+            "it lacks a flight that motes have told of. All motes have now been met, so its verdicts stand",
+            f"{MERGE_THE_NEWEST}. If the newest is lost, go on with this one",
+        )
     if motes := name(facts.get("not_told_fetched", ())):
         yield FlightWarning(
             MOTES,
