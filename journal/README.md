@@ -195,6 +195,7 @@ Of designs that have been replaced:
 - [How a gateway gets every page](gateway.md)
 - [The office: where its readings live, and how they are published](office.md)
 - [When the office calls a mote silent](naming-silences.md)
+- [Leads on gateways that did not repeat](leads-tried-on-gateways.md)
 
 ### Plans, loggers and data
 - [Planning: where extra motes help, and one verdict](planning.md)
