@@ -249,3 +249,10 @@ def test_a_row_of_offsets_under_the_header_gives_no_depths(tmp_path):
 def test_a_heading_of_very_many_digits_states_no_depth():
     """It is not even matched, since that would take time that grows with the square of its length."""
     assert depth_in("0" * 100 + "1") is None
+
+
+@pytest.mark.parametrize("form", ["2025-01-13T06:00:0{}Z", "13.01.2025 06:00:0{} UTC"])
+def test_rows_within_one_second_are_named(tmp_path, form):
+    found = read(tmp_path, "time,0\n" + "".join(f"{form.format(one)},1\n" for one in (0, 0.25, 0.5, 1.5)))
+    assert [line for _, line, _ in found.rows] == [2, 5]
+    assert [line_of(fault, tmp_path / "logger.csv") for fault in found.faults] == [3, 4]

@@ -169,6 +169,7 @@ class SiteLogger:
             notes,
             notes[-1] if left_out else "",
             accept=accept,
+            unfinished=next((values.unfinished for values in reversed(used)), None),
         )
 
     def _headings_of_others(self, own: Deployment) -> set[str]:

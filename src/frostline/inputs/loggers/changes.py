@@ -1,8 +1,10 @@
-"""Signs in a file's rows that its logger stopped, or that its clock or unit changed with no new header.
+"""Checks of each row of a logger's file against the rows before it.
 
-One description holds for a whole file, so a file with such a change must be submitted in parts.
+They find where the logger stopped, and where its clock or unit changed with no new header. One description
+holds for a whole file, so a file with such a change must be submitted in parts.
 """
 
+import re
 from collections import Counter
 from collections.abc import Sequence
 from datetime import datetime
@@ -18,6 +20,7 @@ _GAP = 1.5  # times the usual interval
 _STEPS_MIN = 3  # that show a usual interval
 _JUMP_MIN = 12  # degrees. The two scales differ by less only below -25 °C
 _DRIFT_MAX = 2  # °F by which a temperature may truly change from one row to the next
+_FRACTION = re.compile(r":\d\d[.,]0*[1-9]")
 _IN_PARTS = "give the rows from there on as a file of their own, with their own {}"
 
 
@@ -72,6 +75,17 @@ def unit_changed(timed: Timed) -> str:
                 f" {_IN_PARTS.format('unit')}"
             )
     return ""
+
+
+def too_close(timed: Timed) -> dict[int, str]:
+    """A fault for each row that follows another within one second, since records keep whole seconds."""
+    first: dict[float, Line] = {}
+    return {
+        line.number: f"it is in the same second as line {earlier.number}, and times are kept to the second"
+        for time, line in timed
+        if (earlier := first.setdefault(time.timestamp() // 1, line)).time != line.time
+        and any(_FRACTION.search(one.time) for one in (earlier, line))
+    }
 
 
 def _is_converted(before: Line, after: Line) -> bool:

@@ -18,7 +18,7 @@ from typing import NamedTuple
 
 from frostline.errors import UserError
 from frostline.inputs.loggers.profiles import Logged, LoggedRow, line_of
-from frostline.inputs.loggers.table import excerpts, lines_in
+from frostline.inputs.loggers.table import begins_with_a_row, excerpts, head_of, lines_in
 
 _HELD_MAX = 4  # a logger may write on after its file was renamed
 _BLIND_S = 10.0  # after so long with no look, a whole file may have come and gone
@@ -54,6 +54,7 @@ class Part:
     said: set[str] = field(default_factory=set)
     named: set[int] = field(default_factory=set)  # the lines of bad rows
     mark: _Mark | None = None
+    waiting: list[LoggedRow] = field(default_factory=list)  # a last row to which values may still be added
 
 
 class Followed:
@@ -71,6 +72,7 @@ class Followed:
         self._current: Part | None = None  # that has the name
         self._looked_s = time.time()
         self._absences = 0
+        self._head: list[str] = []  # of the last file that had a header and rows
         self._noted: list[_Mark] = []
         with suppress(OSError, ValueError, TypeError):
             self._noted = list(map(_Mark._make, json.loads(note.read_text()))) if note else []
@@ -84,6 +86,9 @@ class Followed:
         for part in list(self._held):
             yield from self._news_of(part)
         now = self._current
+        for part in self._held:
+            if part is not now and not (now and _goes_on(part.lines, now.lines)):
+                yield from _released(part)
         if before and now and now is not before and before.latest_s and _goes_on(before.lines, now.lines):
             if before in self._held:  # a longer copy was moved over it, and not written into it
                 self._drop(before)
@@ -227,6 +232,7 @@ class Followed:
     def _after_a_rewrite(self, part: Part, mark: _Mark, lines: list[str]) -> Iterator[tuple[Part, LoggedRow]]:
         """What it had last is gone, unless it was copied first, or the new text has its last line too."""
         self._held.remove(part)
+        yield from _released(part)
         if part is not self._current:
             os.close(part.opened)
             return
@@ -246,7 +252,7 @@ class Followed:
 
     def _rows_of(self, part: Part, before: list[str]) -> list[LoggedRow]:
         try:
-            logged = self._added_in(before, part.lines) or self._read(self._path, part.lines)
+            logged, above = self._logged_in(part, before)
         except UserError as error:
             part.is_read = False
             self._cannot_read(part, error)
@@ -255,10 +261,31 @@ class Followed:
         for words in logged.notes:
             self._tell_once(part, words)
         for fault in logged.faults:
-            if (line := line_of(fault, self._path)) not in part.named:
+            if (line := line_of(fault, self._path) - above) not in part.named:
                 part.named.add(line)
+                fault = fault.replace(f": line {line + above}:", f": line {line}:", 1)
                 self._tell(f"{fault}. {_WAS_TAKEN if line < len(before) else 'That row is left out'}")
-        return logged.rows
+        part.waiting = [row for row in logged.rows[-1:] if row.time == logged.unfinished]
+        return logged.rows[: len(logged.rows) - len(part.waiting)]
+
+    def _logged_in(self, part: Part, before: list[str]) -> tuple[Logged, int]:
+        """Read a file, and also return how many lines were put above it.
+
+        A logger that keeps its file open writes no new header after the file is emptied, so such a file is
+        read under the header of the one before.
+        """
+        try:
+            logged = self._added_in(before, part.lines) or self._read(self._path, part.lines)
+        except UserError:
+            if not (self._head and begins_with_a_row(part.lines)):
+                raise
+            earlier, lines = self._head + before, self._head + part.lines
+            logged = self._added_in(earlier, lines) or self._read(self._path, lines)
+            self._tell_once(part, f"{self._path} has no header now, so it is read under its earlier one")
+            return logged, len(self._head)
+        if logged.rows and not part.latest_s:
+            self._head = head_of(self._path, part.lines)
+        return logged, 0
 
     def _added_in(self, before: list[str], lines: list[str]) -> Logged | None:
         """Just the new rows. None if it takes the whole file, since they need a word."""
@@ -270,7 +297,7 @@ class Followed:
                     for one in (old, new)
                 ]
                 if said[0] == said[1] and old.rows:
-                    known = {row.payload for row in old.rows}
+                    known = {row.payload for row in old.rows if row.time != old.unfinished}
                     rows = [row for row in new.rows if row.payload not in known]
                     return new._replace(rows=rows, faults=[], notes=[])
         return None
@@ -288,6 +315,12 @@ class Followed:
         if words not in part.said:
             part.said.add(words)
             self._tell(words)
+
+
+def _released(part: Part) -> Iterator[tuple[Part, LoggedRow]]:
+    """The waiting row of a file that will not grow any more."""
+    waiting, part.waiting = part.waiting, []
+    return ((part, row) for row in waiting)
 
 
 def _goes_on(before: list[str], now: list[str]) -> bool:

@@ -40,6 +40,7 @@ class Logged(NamedTuple):
     elsewhere: str = ""  # of rows that are for another mote
     probe: ProbeLayout | None = None
     accept: Callable[[], None] = lambda: None  # to call once the file has passed every check
+    unfinished: datetime | None = None  # the time of a last row to which the logger may still add values
 
     @property
     def errors(self) -> list[str]:
@@ -92,7 +93,8 @@ def read_logged(
             faults.append(f"{path}: line {line}: {error}; mend its date")
     notes = note_of_events(values.events) + note_of_rounding(values.rows, round(log10(STEPS_PER_DEGREE)))
     faults.sort(key=lambda one: line_of(one, path))
-    return Logged(rows, faults, values.cut, values.notes + [f"{path}: {one}" for one in notes], probe=probe)
+    notes = values.notes + [f"{path}: {one}" for one in notes]
+    return Logged(rows, faults, values.cut, notes, probe=probe, unfinished=values.unfinished)
 
 
 def _payload_of(probe: ProbeLayout, values_c: list[float | None], time: datetime, told: Told) -> bytes:

@@ -6,12 +6,13 @@ back, and one message asks every question.
 
 from collections.abc import Sequence
 from datetime import UTC, datetime, tzinfo
+from itertools import groupby
 from pathlib import Path
 from typing import NamedTuple
 
 from frostline.formats.probe import DEPTHS_MAX, is_error_code
 from frostline.inputs.loggers import columns
-from frostline.inputs.loggers.changes import clock_set_back, lines_before_gaps, unit_changed
+from frostline.inputs.loggers.changes import clock_set_back, lines_before_gaps, too_close, unit_changed
 from frostline.inputs.loggers.channels import check_fields, chosen, offered, other_values, temperature_units
 from frostline.inputs.loggers.cuts import cut_times
 from frostline.inputs.loggers.description import OPEN, Told, Undescribed, named, quoted
@@ -57,6 +58,7 @@ class Values(NamedTuple):
     units: list[str | None]  # in which each column of temperatures was written
     events: list[int]  # the lines that have no value in these columns
     serials: list[set[str]]  # the serial numbers that the columns' headings state, and that other text does
+    unfinished: datetime | None  # the time of a long table's last profile, if further depths may follow
 
 
 def read_values(path: Path, told: Told, text: list[str] | None = None) -> Values:
@@ -115,7 +117,8 @@ class _Reader:
         else:
             timed = self._timed(lines)
             self._faults |= self._ends.faults_before(lines_before_gaps(table, timed), self._sound(self._rows))
-            timed = [(time, line) for time, line in timed if line.number not in self._faults]
+        self._faults |= too_close(timed)
+        timed = [(time, line) for time, line in timed if line.number not in self._faults]
         table.require_one_header(self._faults)
         self._check_the_titles(timed)
         self._questions += filter(None, [clock_set_back(timed), unit_changed(timed) * any(self._units)])
@@ -140,7 +143,17 @@ class _Reader:
             self._units,
             self._events,
             serials_of(table, self._places, self._faults),
+            timed[-1][0] if timed and self._may_go_on(timed[-1][1]) else None,
         )
+
+    def _may_go_on(self, last: Line) -> bool:
+        """Whether a long table ends in a profile with fewer rows than the one before, or than its depths."""
+        if not self._long:
+            return False
+        times = [time_in(cells, self._times) for _, cells in self._rows]
+        sizes = [len(list(its)) for _, its in groupby(times)]
+        expected = sizes[-2] if sizes[1:] else len(self._told.by_heading or self._told.depths_m)
+        return times[-1] == last.time and times.count(last.time) == sizes[-1] < expected
 
     def _sound_lines(self, lines: list[Line]) -> list[Line]:
         return [one for one in lines if one.number not in self._faults]

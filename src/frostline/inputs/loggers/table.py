@@ -165,6 +165,17 @@ def excerpts(before: list[str], now: list[str]) -> tuple[list[str], list[str]] |
     return [*old, ""], old + now[whole:]
 
 
+def head_of(path: Path, lines: list[str]) -> list[str]:
+    """The lines above a file's first row: its titles, its header and any units."""
+    table = read_table(path, [*lines[:_EXCERPT_LINES], ""])
+    return lines[: min((one.line for one in table.rows), default=len(lines)) - 1]
+
+
+def begins_with_a_row(lines: list[str]) -> bool:
+    first = next(filter(None, (line.lstrip("\0") for line in lines)), "")
+    return any(is_a_date(cell.strip(' "')) for cell in re.split("[,;\t]", first))
+
+
 def read_table(path: Path, lines: list[str] | None = None, time_headings: Sequence[str] = ()) -> Table:
     """Split a logger's file into its header, units, rows and other text.
 
