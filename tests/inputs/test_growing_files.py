@@ -46,7 +46,7 @@ def test_a_file_that_is_emptied_is_read_under_its_earlier_header(tmp_path, rows_
         if is_renamed:
             following.path.rename(tmp_path / "logger.csv.1")
         following.write("", "w")
-        for line in rows[-4], "garbled,1,2,3\n", *rows[-3:]:
+        for line in rows[-4], "garbled,1.00,2.00,3.00\n", *rows[-3:]:
             following.write(line)
     assert following.profiles() == [(when(hour), True, True, True) for hour in range(len(rows))]
     assert any("line 2: the first column is no time" in words for words in following.said)

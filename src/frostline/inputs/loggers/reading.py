@@ -40,6 +40,7 @@ from frostline.inputs.tables import Record, doubt_of_thousands, number_in
 from frostline.inputs.text import read_text
 
 _DAYS_MAX = 100_000  # that a spreadsheet counts, from 1900
+_RECENT_PROFILES = 100  # after so many without a depth, its sensor is no longer waited for
 _UNIT_NAMES: dict[str | None, str] = {"C": "°C", "F": "°F", "K": "kelvin"}
 _HOW_ZONED = (
     "the offset that the logger's clock keeps all year, such as UTC or UTC-9, or as a place if it follows"
@@ -147,12 +148,12 @@ class _Reader:
         )
 
     def _may_go_on(self, last: Line) -> bool:
-        """Whether a long table ends in a profile with fewer rows than the one before, or than its depths."""
+        """Whether a long table ends in a profile with fewer rows than a recent one, or than its depths."""
         if not self._long:
             return False
         times = [time_in(cells, self._times) for _, cells in self._rows]
         sizes = [len(list(its)) for _, its in groupby(times)]
-        expected = sizes[-2] if sizes[1:] else len(self._told.by_heading or self._told.depths_m)
+        expected = max(sizes[-_RECENT_PROFILES:-1], default=len(self._told.by_heading or self._told.depths_m))
         return times[-1] == last.time and times.count(last.time) == sizes[-1] < expected
 
     def _sound_lines(self, lines: list[Line]) -> list[Line]:
