@@ -51,6 +51,24 @@ def test_the_readings_of_the_other_come_home_once_it_is_met_and_it_does_not_coun
     assert field.export()[0] == field.taken_s.keys() | unheard and unheard.isdisjoint(field.taken_s)
 
 
+@pytest.mark.parametrize("is_cloned", [False, True])
+def test_once_both_are_met_the_time_since_they_parted_is_named(tmp_path, monkeypatch, is_cloned):
+    """If there is no copy, the mote's flash goes back to the same point in its place."""
+    field, original, _ = story(tmp_path, monkeypatch, is_cloned)
+    field.fly()
+    field.apart = {0}
+    field.log(1)
+    only_there, at_s = field.offer(0), field.now_s
+    if is_cloned:
+        field.hosts[0] = original
+    else:
+        field.hosts[0].flash.image[:] = original.flash.image
+        field.restart(0)
+    field.wait(600)
+    assert ("second board" in field.fly().stdout.partition("SILENT")[2]) == is_cloned
+    assert only_there not in field.export()[0] and not field.accounts()[0].is_whole(at_s, at_s + 1)
+
+
 def test_a_twin_stays_behind_until_its_flash_is_erased(tmp_path, monkeypatch):
     """It cannot tell whether the other board has gone, or is only out of its hearing."""
 

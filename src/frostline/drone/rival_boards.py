@@ -5,8 +5,8 @@ nothing from the last visit that both boards may have shared, until the duplicat
 
 Duplicates are rare, since each id is bound to one board. The motes may find one in a round, or the drone may
 meet a second board that was bound to the same id. A different flash than at the last visit is no sign, since
-a wipe looks the same. Release 0.5.0 also inferred duplicates from uptimes and flashes, and its findings are
-still read.
+a wipe looks the same, unless the board was already running at that visit (archive/visits.py). The findings of
+release 0.5.0 are still read.
 
 The archive stores only what each visit saw, a *sighting*. The times are worked out from those whenever it is
 read, so they follow any later correction of the drone's clock.

@@ -581,6 +581,7 @@ class VisitClient:
             self.opened_s,
             is_emptied=False,
             set_s=context.rosters.clocks.set_s.get(self.mote, 0),
+            visited_s=told.visited_s,
             lead_s=self.report.wall_s - self._nearest_s,
             was_wrong=was_wrong or self._is_wrong(told),
             was_in_doubt=was_in_doubt or bool(not boot and told.run_salt & IN_DOUBT),

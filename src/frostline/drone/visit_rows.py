@@ -44,6 +44,7 @@ class VisitRow(NamedTuple):
     at_s: float  # when the visit opened
     is_emptied: bool  # it went on to fetch all the readings that the mote kept
     set_s: int  # when this archive had last set the clock, or 0
+    visited_s: int  # when the mote remembered that it was last set, or 0
     lead_s: int  # of the mote's clock on the drone's
     was_wrong: bool  # the clock had stepped, or was further out than drift explains
     was_in_doubt: bool  # the mote was marking its readings

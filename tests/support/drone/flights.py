@@ -13,7 +13,7 @@ from frostline.drone.state import SurveyState
 from frostline.errors import Malformed
 from frostline.formats.page_log import PAGES, SUMS
 from frostline.formats.survey import HOUR_S, Survey
-from frostline.formats.visit import REQUESTS, LogRequest, Request
+from frostline.formats.visit import REQUESTS, JointRequest, LogRequest, Request, TimeSync, requests_in
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.sizes import shape_of
 from frostline.mote.visit import VisitServer
@@ -40,7 +40,10 @@ def request_in(frame: bytes) -> Request:
 
 
 def kind_of_request(frame: bytes) -> type:
-    return type(request_in(frame))
+    """A `TimeSync` counts as that, also where another request shares its frame."""
+    request = request_in(frame)
+    is_joint_sync = isinstance(request, JointRequest) and isinstance(requests_in(request)[0], TimeSync)
+    return TimeSync if is_joint_sync else type(request)
 
 
 def is_for_shares(frame: bytes) -> bool:

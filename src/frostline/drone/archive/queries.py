@@ -196,7 +196,14 @@ class Queries(Record):
 
     def visits_of(self, mote: int) -> list[VisitRow]:
         """What the visits to the mote have seen of its clock and its numbers, in order of their flights."""
-        return visits_of(self.tables, int(mote))
+        if (rows := self._visits().get(mote)) is None:
+            rows = self._visits()[mote] = visits_of(self.tables, int(mote))
+        return rows
+
+    @remembered()
+    def _visits(self) -> dict[int, list[VisitRow]]:
+        """The answers that `visits_of` has given since the archive last changed."""
+        return {}
 
     def landed_s(self, flight: int) -> float:
         """The latest true time at which this flight may have landed."""

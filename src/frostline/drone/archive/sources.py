@@ -30,7 +30,7 @@ from frostline.drone.archive.refused import Refusal, refusals_of
 from frostline.drone.archive.rows import HealthRow, with_the_one_before
 from frostline.drone.archive.summaries import Summary
 from frostline.drone.archive.true_times import Lead, Period
-from frostline.drone.archive.visits import is_dated
+from frostline.drone.archive.visits import is_dated, with_second_boards
 from frostline.drone.coverage import date_of, name_spans
 from frostline.drone.numbered import (
     RIGHT_TO_S,
@@ -145,11 +145,16 @@ def accounts_of(archive: Queries) -> dict[int, Account]:
             rosters.devices.awaited.get(mote),
             wrong.get(mote, ()),
             ground,
-            rivals_of(rosters.devices.sightings.get(mote, ()), archive) + forgotten,
+            _rivals_of(archive, mote, rosters) + forgotten,
             _told_boots(archive, mote),
         )
         for mote in sorted({*summaries, *rosters.devices.refusals, *rosters.devices.awaited, *listed})
     }
+
+
+def _rivals_of(archive: Queries, mote: int, rosters: SurveyState) -> list[Rival]:
+    sightings = rosters.devices.sightings.get(mote, ())
+    return rivals_of(with_second_boards(sightings, archive.visits_of(mote), archive.dates()), archive)
 
 
 def _told_boots(archive: Queries, mote: int) -> list[ToldBoot]:

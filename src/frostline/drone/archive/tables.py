@@ -66,9 +66,9 @@ _TABLES = {
     "rosters_copy": "record TEXT",  # no flight can fetch this record again
     "site_files": "saved_s INT, text TEXT",  # sites/versions.py
     "flown_by": "flight INT, format INT",  # flights of 0.5.0 and before have no row
-    "visits": "mote INT, flight INT, at_s REAL, is_emptied INT, set_s INT, lead_s INT, was_wrong INT,"
-    " was_in_doubt INT, was_set INT, correction_s INT, righted_s INT, is_righting_known INT, up_s INT,"
-    " first_number INT, next_number INT",  # visit_rows.py
+    "visits": "mote INT, flight INT, at_s REAL, is_emptied INT, set_s INT, visited_s INT, lead_s INT,"
+    " was_wrong INT, was_in_doubt INT, was_set INT, correction_s INT, righted_s INT, is_righting_known INT,"
+    " up_s INT, first_number INT, next_number INT",  # visit_rows.py
     "merges": "first_flight INT, flights INT",  # teams flew apart from the first until there were so many
 }
 LATER_TABLES = {"site_files": 10, "flown_by": 10, "visits": 11, "merges": 11}  # by the format that added each

@@ -5,7 +5,7 @@ its own. The rows show the others: those that only another archive saw, and thos
 """
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from itertools import groupby
+from itertools import groupby, pairwise
 
 from frostline.drone.archive.dates import Dates
 from frostline.drone.archive.rows import HealthRow
@@ -14,6 +14,7 @@ from frostline.drone.clock_check import AGREES_WITHIN_S
 from frostline.drone.clock_errors import ClockErrors
 from frostline.drone.clock_history import Jump
 from frostline.drone.coverage import date_of
+from frostline.drone.rival_boards import Moment, Sighting, was_up_at
 from frostline.drone.visit_rows import VisitRow, thinned
 
 
@@ -40,6 +41,26 @@ def pooled(rows: Iterable[Row]) -> list[Row]:
 def is_dated(row: VisitRow, dates: Dates) -> bool:
     has_flight = row.flight < len(dates.covers) and row.flight not in dates.undated
     return has_flight and dates.is_report_dated(row.flight, row.at_s)
+
+
+def with_second_boards(
+    sightings: Sequence[Sighting], rows: Sequence[VisitRow], dates: Dates
+) -> list[Sighting]:
+    """A mote's `sightings` of other boards, with those that its `rows` prove, in the order of their flights.
+
+    A board that was running all through a visit remembers it. One that does not is a second board, though it
+    may have the same address. A wrong clock may have stretched its uptime, and so proves nothing.
+    """
+    found = list(sightings)
+    told_apart = [one.at.flight for one in sightings if one.eui64 is not None]
+    dated = (row for row in rows if is_dated(row, dates) and not dates.may_be_wrong(row.at_s))
+    for before, row in pairwise(row for row in dated if row.flight not in dates.misleading):
+        has_missed_it = before.was_set and row.visited_s + AGREES_WITHIN_S < before.at_s
+        was_up = not row.was_wrong and was_up_at(before.at_s, row.at_s, row.up_s)
+        is_known = any(before.flight <= flight for flight in told_apart)
+        if has_missed_it and was_up and not (is_known or row.numbers.continues(before.numbers)):
+            found.append(Sighting(Moment(row.flight, row.at_s), row.at_s + row.lead_s, "twin", row.visited_s))
+    return sorted(found, key=lambda one: one.at.flight) if len(found) > len(sightings) else found
 
 
 def with_visits(
