@@ -78,3 +78,28 @@ def test_the_newest_archive_keeps_its_verdicts_if_it_is_found_after_a_recovery(t
     kept = field.as_of().keys()
     with promised():
         assert lasting <= kept
+
+
+@pytest.mark.parametrize("has_a_hole", [False, pytest.param(True, marks=known_bug("A114"))])
+def test_a_lasting_verdict_outlasts_an_undecoded_batch_that_spans_its_hour(tmp_path, monkeypatch, has_a_hole):
+    field = Field(tmp_path, monkeypatch, ("--motes", 12, "-k", 20, "--quorum", 8, "--holders", 3))
+    field.fly()
+    field.apart = {11}
+    field.log(2.5, 0, 1)
+    payloads = [bytes(range(first, first + 64)) for first in (1, 65, 129)]
+    taken = [field.awake()[11].offer(one) for one in payloads]
+    if has_a_hole:
+        image = field.hosts[11].flash.image
+        at = image.index(payloads[1][:32])
+        image[at : at + 8] = bytes(8)
+    field.log(4, 0, 1)
+    field.fly()
+    home, verdicts = field.export()
+    assert verdicts[2] == "complete" and (taken[1] in home) != has_a_hole
+    field.apart = set()
+    field.log(4, 0, 1)
+    assert taken[0] in field.sealed_s
+    field.fly("--trust-clock", route=[0, 1])
+    verdict = field.export()[1][2]
+    with promised():
+        assert verdict == "complete"
