@@ -315,7 +315,8 @@ def _is_defined_in_celsius(table: Table, channels: list[Channel]) -> bool:
     corner, headings = table.headings[table.date], {table.headings[one.place] for one in channels}
     if table.lines[0].startswith("RBR"):
         return all(one.startswith(("Temp", "Channel")) for one in headings)
-    if "depth" in table.headings and _LONG_LAYOUT.fullmatch(",".join([corner, "depth", *headings])):
+    has_depths = "depth" in map(str.lower, table.headings)
+    if has_depths and _LONG_LAYOUT.fullmatch(",".join([corner, "depth", *headings]).lower()):
         return True
     are_numbers = all(value_in(one) is not None for one in headings)
     return are_numbers and bool(_HEADS_A_LAYOUT.match(corner)) and not table.is_toa5
