@@ -2,8 +2,8 @@
 
 from pathlib import Path
 
-from frostline.drone.archive.pages import rows_in
 from frostline.drone.archive.tables import PAGE_BYTES
+from frostline.sqlite_pages import rows_in
 
 
 def test_a_row_with_a_huge_size_is_passed_over(tmp_path: Path) -> None:

@@ -135,3 +135,75 @@ def test_another_motes_credential_or_a_missing_folder_gets_one_clear_error(optio
         GatewayService(6, options, lambda: 0, lambda: 0, 1)
     with pytest.raises(UserError, match="cannot use its disk"):
         GatewayService(5, options._replace(disk=tmp_path / "no" / "disk"), lambda: 0, lambda: 0, 1)
+
+
+def boot(options):
+    return GatewayService(5, options, lambda: 10_000, lambda: 0, 1)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(4))
+def test_no_damage_stops_the_gateway_and_each_batch_is_sent_or_reported(options, tmp_path, monkeypatch, seed):
+    monkeypatch.setattr(disk_module, "_RESERVED_BYTES", 4_096)
+    rng, disk = random.Random(seed), Disk(options.disk)
+    batches = {
+        TakenBatch(0, tick, 1, 0, 0, b"\0" + rng.randbytes(rng.choice([90, 5_000]))) for tick in range(12)
+    }
+    disk.keep(sorted(batches), 10_000)
+    disk.close()
+    raw = options.disk.read_bytes()
+    heads = [page + at for page in range(0, len(raw), 4_096) for at in range(12)] + list(range(100))
+    schema = range(raw.index(b"CREATE") - 40, 4_096)
+    for turn in range(60):
+        at, spoilt = rng.choice(rng.choice([heads, schema, range(len(raw))])), bytearray(raw)
+        if turn % 6:
+            spoilt[at] ^= 1 << rng.randrange(8)
+        else:
+            spoilt[at & ~4_095 : (at | 4_095) + 1] = bytes(4_096)
+        for one in tmp_path.glob("disk*"):
+            one.unlink()
+        options.disk.write_bytes(spoilt)
+        service = boot(options)
+        service.keep([new := TakenBatch(0, 99, 1, 0, 0, b"\0new")])
+        line = drain(service._disk)[0]
+        if service._disk.is_damaged:
+            service._disk.renew()
+            line += drain(service._disk)[0]
+        sent = {one for upload in line for one in upload.batches}
+        intact = {one for one in batches if len(one.content) < 100 and one.content in spoilt}
+        assert new in sent <= {new, *batches} and not service.status()["waiting_bytes"], at
+        assert len(batches - sent) <= 1 if turn % 6 else intact <= sent, at
+        assert len(batches - sent) <= line[-1].heartbeat.lost_batches or "damaged" in str(service.troubles())
+        service._disk.close()
+
+
+def test_a_damaged_batch_is_counted_and_is_not_sent(tmp_path):
+    fill(disk := Disk(tmp_path / "disk"), range(3))
+    disk.close()
+    content = random.Random(1).randbytes(3_000)
+    (tmp_path / "disk").write_bytes((tmp_path / "disk").read_bytes().replace(content[:9], b"x" * 9))
+    line, ticks = drain(disk := Disk(tmp_path / "disk"))
+    assert ticks == [2, 0] and line[-1].heartbeat.lost_batches == 1 and "damaged" in disk.damage
+
+
+@pytest.mark.parametrize("limit", [None, 50_000])
+def test_a_disk_that_takes_no_writes_is_still_emptied_and_reported(tmp_path, monkeypatch, limit):
+    fill(disk := Disk(tmp_path / "disk"), range(3))
+    disk.close()
+    connect = sqlite3.connect
+    monkeypatch.setattr(
+        sqlite3, "connect", lambda path, **how: connect(f"file:{path}?mode=ro", uri=True, **how)
+    )
+    fill(disk := Disk(tmp_path / "disk"), [3])
+    uploader = Uploader(5, disk, line := Line(), limit)
+    assert not (limit and uploader.step(10_000, 0))  # it cannot know what the last boot sent
+    for _ in range(10):
+        uploader.step(10_000, 600)
+    assert sorted(one.tick for upload in line for one in upload.batches) == [0, 1, 2, 3]
+    assert line[0].heartbeat.is_disk_full and disk.waiting() == (0, None)
+
+
+def test_a_file_that_was_emptied_is_reported(options):
+    assert not boot(options).troubles()
+    options.disk.write_bytes(b"")
+    assert "found empty" in boot(options).troubles()[0]

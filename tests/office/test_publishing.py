@@ -225,7 +225,7 @@ def test_fresh_values_go_before_a_backlog_and_none_is_lost(tmp_path, is_restarte
         begin_archive(office.archive, survey)
         store = Store(office.archive, survey)
         store.save(SimpleNamespace(readings=old + fresh, events=[]), Memory(at_s=now_s))
-        sink = SimpleNamespace(takes_notices=False, at_once=100, send=sent.extend)
+        sink = SimpleNamespace(takes_notices=False, keeps_points=False, at_once=100, send=sent.extend)
         reader = SimpleNamespace(other_parts=lambda _: 0, values_of=lambda parts: parts[0].reading)
 
         def started():

@@ -103,3 +103,18 @@ def test_any_payload_that_passes_a_layouts_check_makes_a_message(office):
         message = office.reader.values_of((one,))
         assert msgspec.json.decode(msgspec.json.encode(message))["readings"] == [one.reading]
         assert len(list(lines_of(message))) == len(message.values) * (not message.time_in_doubt)
+
+
+def test_an_impossible_time_is_in_doubt_though_no_value_is_good(office):
+    [payload] = office.site["Ridge"].pack({0: -9.99}, office.time_of(10**9))
+    message = message_of(office, signed(office.survey, 1, 600, payload))
+    assert message.time_in_doubt and not list(lines_of(message))
+
+
+def test_a_row_that_is_no_stations_is_not_published_under_a_stations_name(office):
+    metadata = SurveyMetadata(office.time_of(0), None, PROBE, None, ["Relay", "Ridge"])
+    office.reader = Reader("ridge", metadata, office.site)
+    assert [message_of(office, office.profile(mote, 600, 1, 2, 3)).station for mote in (0, 1)] == [
+        "Relay",
+        "1",
+    ]

@@ -137,6 +137,9 @@ class Influx(Program):
         found = result.get("series", [])
         return [dict(zip(one["columns"], row, strict=True)) for one in found for row in one["values"]]
 
+    def write(self, line: str) -> None:
+        requests.post(self.url, line, timeout=60).raise_for_status()
+
     def start(self):
         super().start().ask("CREATE DATABASE ridge")
         return self
@@ -217,7 +220,8 @@ class Gateway:
 
     def __init__(self, office: OfficeRig, mote: int) -> None:
         self.credential = read_credential(office.folder / "gateways" / f"{mote}.credential")
-        self.client, self.mote, self._survey = Client(self.credential), mote, office.survey
+        self.client = Client(self.credential, own_key=office.survey.key_of(mote))
+        self.mote, self._survey = mote, office.survey
 
     def send(self, *items, readings=(), **heartbeat) -> None:
         batches = (batch(self._survey, readings[at : at + 50]) for at in range(0, len(readings), 50))

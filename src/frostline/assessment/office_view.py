@@ -14,7 +14,7 @@ from frostline.office import core
 from frostline.office.alarms import Event
 from frostline.office.presence import State
 from frostline.office.service import SAVES_WITHIN_S
-from frostline.office.store import destinations_in, event_in, memory_in
+from frostline.office.store import destinations_in, event_in, memory_in, set_aside_in
 
 _EVENTS_SHOWN = 50
 _STOPPED_AFTER_S = 5 * SAVES_WITHIN_S
@@ -38,7 +38,13 @@ class Publishing(NamedTuple):
 
     name: str
     trouble: str  # empty unless the last attempt failed
-    waiting: int  # readings and events
+    waiting: int  # readings and events whose turn has not come
+    set_aside: int = 0  # readings and events that it has refused, or that are damaged
+    refusal: str = ""  # its reason for refusing one of those
+
+    def summary(self) -> str:
+        counts = {"waiting": self.waiting, "set aside": self.set_aside}
+        return ", ".join(f"{count:,} {what}" for what, count in counts.items() if count) or "up to date"
 
 
 class Loss(NamedTuple):
@@ -70,6 +76,7 @@ class OfficeFile:
                 one.trouble,
                 (0 if one.reading is None else self.readings - one.reading)
                 + (0 if one.event is None else last - one.event),
+                *set_aside_in(file, one.key),
             )
             for one in destinations
             if one.name

@@ -194,6 +194,11 @@ def _of_the_office(view: View) -> Iterator[Risk]:
         for one in office.publishing
         if one.trouble and one.waiting
     ]
+    held_up += [
+        f"{one.name} has refused {counted(one.set_aside, 'message')}, such as {one.refusal}"
+        for one in office.publishing
+        if one.refusal
+    ]
     yield from risk("not_publishing", "Publishing is held up", "NOT PUBLISHING", held_up)
     if false := [one.mote for one in office.gateways if one.false_batches]:
         why = (

@@ -2,6 +2,7 @@
 
 import sys
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from pathlib import Path
 
 import click
@@ -34,7 +35,7 @@ from frostline.office.backups import (
     merge_office_files,
     office_files_beside,
 )
-from frostline.office.credentials import FOLDER
+from frostline.office.credentials import FOLDER, sole_office
 from frostline.office.store import begin_archive
 
 _STILL_DAMAGED = (
@@ -140,6 +141,8 @@ def merge(given: Path, others: tuple[Path, ...], out: Path | None, as_json: bool
     for other in others:
         if not other.is_file():
             raise UserError(f"{other}: there is no such archive")
+    if out and _would_leave_the_office(survey_file, out, others):
+        click.get_current_context().with_resource(sole_office(survey_file.parent))
     with writing(folder):
         folder.mkdir(parents=True, exist_ok=True)
     with counting_bar("merging", "motes") as progress:
@@ -163,6 +166,15 @@ def merge(given: Path, others: tuple[Path, ...], out: Path | None, as_json: bool
     print_result(facts, lines, as_json)
     if facts["needs_recovery"]:
         sys.exit(INCOMPLETE)
+
+
+def _would_leave_the_office(survey_file: Path, out: Path, others: Iterable[Path]) -> bool:
+    """Whether `out` is to replace the archive beside which an office may be writing."""
+    with suppress(UserError):  # then no office can have started
+        own = archive_at(survey_file).resolve()
+        is_replaced = own in map(Path.resolve, others) and own.parent != out.resolve()
+        return is_replaced and office_file_of(own).exists()
+    return False
 
 
 def _merge_offices(

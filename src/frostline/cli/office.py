@@ -15,7 +15,7 @@ from frostline.formats.survey import Survey
 from frostline.formats.survey_file import read_survey
 from frostline.gateway.client import is_loopback
 from frostline.geo.places import Places
-from frostline.office.credentials import Gatekeeper
+from frostline.office.credentials import Gatekeeper, sole_office
 from frostline.record.log import EVENTS
 
 _PORT = 8_760
@@ -133,7 +133,7 @@ def run(
         from tornado.netutil import bind_sockets
 
         from frostline.office import sinks
-        from frostline.office.daemon import Setup, run_office, sole_office
+        from frostline.office.daemon import Setup, run_office
     except ModuleNotFoundError as error:
         raise _lacking(error) from error
     file, (host, port) = _survey_file(given), _address_in(listen)

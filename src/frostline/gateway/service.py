@@ -8,17 +8,18 @@ import logging
 import threading
 import time
 from collections.abc import Callable
+from math import inf
 from pathlib import Path
 from typing import Any, NamedTuple
 
 from frostline.errors import UserError
 from frostline.formats.uplink import Item
-from frostline.gateway.allowance import Allowance
 from frostline.gateway.client import Client, read_credential
 from frostline.gateway.disk import Disk
 from frostline.gateway.uploader import STEP_S, Uploader
 
 _STEP_REAL_S_MIN = 0.05  # however fast a bench's clock runs
+_RENEWS_EVERY_S = 1_800  # at most, so that a failing disk does not fill with copies
 
 _log = logging.getLogger("frostline.gateway")
 
@@ -45,6 +46,7 @@ class GatewayService:
         clock_s: Callable[[], float],
         steady_s: Callable[[], float],
         speed: float,
+        own_key: bytes | None = None,
     ) -> None:
         credential = read_credential(options.credential)
         if credential.gateway != mote:
@@ -52,53 +54,30 @@ class GatewayService:
                 f"{options.credential} is mote {credential.gateway}'s, and this is mote {mote};"
                 " make its own with `frostline office admit`"
             )
-        self._mote = mote
-        self._options = options
-        self._client = Client(credential)
+        self._client = Client(credential, own_key=own_key)
         self._clock_s = clock_s
         self._steady_s = steady_s
         self._step_real_s = max(STEP_S / speed, _STEP_REAL_S_MIN)
         self._lead_s = -steady_s()  # of the gateway's time on the steady clock
-        self._damage = ""
-        self._open()
-
-    def _open(self) -> None:
-        """Open the gateway's disk.
-
-        A damaged file is set aside, since nobody may come to mend it for months.
-        """
-        path = self._options.disk
         try:
-            self._disk = Disk(path)
-            if self._disk.is_damaged:
-                self._begin_anew()
-            else:
-                self._take_up()
+            self._disk = Disk(options.disk)
         except OSError as error:
             raise UserError(
                 f"the gateway cannot use its disk ({error}); mend that, or give --gateway-disk"
             ) from error
+        self._renew_s = -inf  # by the steady clock: when a damaged file may next be renewed
+        self._renew_if_damaged()
+        self._lead_s = max(self._lead_s, self._disk.state().latest_s - steady_s())
+        limit, client = options.bytes_per_hour, self._client
+        self._uploader = Uploader(mote, self._disk, client, limit, client.most_bytes)
 
-    def _begin_anew(self) -> None:
-        path = self._options.disk
-        aside = path.with_name(f"{path.name}.damaged-{time.time_ns()}")
-        self._disk.close()
-        if path.exists():
-            path.rename(aside)
-            self._damage = (
-                f"its disk's file was damaged and is now {aside}; only a flight brings what was in it"
-            )
-            _log.error("%s", self._damage)
-        path.with_name(f"{path.name}-journal").unlink(missing_ok=True)
-        disk, allowance = Disk(path), Allowance()
-        allowance.spend(self._options.bytes_per_hour or 0)  # since it no longer knows what it has sent
-        disk.note(0, allowance.pack(), self._now_s())
-        self._disk = disk
-        self._take_up()
-
-    def _take_up(self) -> None:
-        self._lead_s = max(self._lead_s, self._disk.state().latest_s - self._steady_s())
-        self._uploader = Uploader(self._mote, self._disk, self._client, self._options.bytes_per_hour)
+    def _renew_if_damaged(self) -> None:
+        if self._disk.is_damaged and self._steady_s() >= self._renew_s:
+            self._renew_s = self._steady_s() + _RENEWS_EVERY_S
+            try:
+                self._disk.renew()
+            except OSError as error:
+                self._disk.damage = f"its disk's file is damaged, and no new one can be made: {error}"
 
     def _now_s(self) -> float:
         """The time by which items are dated.
@@ -132,21 +111,14 @@ class GatewayService:
                 )
             if not cost:
                 time.sleep(self._step_real_s)
-            if self._disk.is_damaged:
-                try:
-                    self._begin_anew()
-                except OSError as error:
-                    self._damage = f"its disk's file is damaged, and no new one can be made: {error}"
+            self._renew_if_damaged()
 
     def troubles(self) -> list[str]:
-        found = self._damage, self._disk.trouble, self._uploader.trouble
+        found = self._disk.damage, self._disk.trouble, self._uploader.trouble
         return [f"as a gateway, {trouble}" for trouble in found if trouble]
 
     def status(self) -> dict[str, Any]:
-        """What waits on the disk and what was lost, for `sensor status`. It is empty while the disk fails."""
-        try:
-            (size, oldest_s), lost = self._disk.waiting(), self._disk.state().lost_batches
-        except OSError:
-            return {}
+        """What waits on the disk and what was lost, for `sensor status`."""
+        (size, oldest_s), lost = self._disk.waiting(), self._disk.state().lost_batches
         age_s = None if oldest_s is None else round(self._now_s() - oldest_s)
         return {"waiting_bytes": size, "oldest_age_s": age_s, "lost_batches": lost}

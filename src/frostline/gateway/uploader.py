@@ -7,13 +7,13 @@ follow, the newest first. Under a limit of bytes an hour there are three more ru
 - A backlog takes only what fresh items, at the rate of the last two hours, will leave.
 - Batches wait until enough of them can go to be worth a request.
 
-Every attempt is on the disk before it is made, and counts in full even if it fails.
+Every attempt is on the disk before it is made, if that takes writes, and counts in full even if it fails.
 
 A *batch* is a group of a page's readings that are coded together.
 """
 
-from contextlib import suppress
-from math import inf
+from collections.abc import Callable
+from math import ceil, inf
 from typing import Protocol
 
 from frostline.formats.limits import HOUR_S
@@ -48,9 +48,20 @@ class Line(Protocol):
 
 
 class Uploader:
-    """One boot of one gateway's uplink. Its first upload is only a heartbeat, as is each after a failure."""
+    """One boot of one gateway's uplink. Its first upload is only a heartbeat, as is each after a failure.
 
-    def __init__(self, gateway: int, disk: Disk, line: Line, bytes_per_hour: int | None = None) -> None:
+    `line_bytes` returns the longest upload that the line's speed allows.
+    """
+
+    def __init__(
+        self,
+        gateway: int,
+        disk: Disk,
+        line: Line,
+        bytes_per_hour: int | None = None,
+        line_bytes: Callable[[], float] = lambda: inf,
+    ) -> None:
+        self._line_bytes = line_bytes
         self.trouble = ""  # why the last attempt failed, if it did
         self._gateway = gateway
         self._disk = disk
@@ -65,6 +76,8 @@ class Uploader:
         self._most_bytes = 0  # of items in the next upload
         self._lacks_bytes = False  # for some fresh item, under the limit
         self._is_behind = bool(state.is_behind)  # as the disk has it, for the mote to read
+        if bytes_per_hour and (disk.damage or not self._save(state.latest_s)):
+            self._allowance.spend(bytes_per_hour)  # since the disk may not know what the last boot sent
 
     def step(self, now_s: float, passed_s: float) -> int:
         """Make one attempt if any is due, and return the bytes that it took. If it took any, call again.
@@ -74,22 +87,17 @@ class Uploader:
         """
         allowance = self._allowance
         allowance.let_pass(passed_s)
-        try:
-            if self._limit and allowance.spent() and allowance.run_s >= self._saved_s + _SAVE_EVERY_S:
-                self._save(now_s)  # or a gateway that often reboots would never see the hour pass
-            cost = self._attempt(now_s) if allowance.run_s >= self._retry_s else 0
-        except OSError as error:
-            self._fail(f"its disk fails, so it sends nothing: {error}", 0)
-            return 0
-        if (is_behind := bool(self.trouble) or self._lacks_bytes) != self._is_behind:
-            with suppress(OSError):
-                self._disk.note_behind(is_behind)
-                self._is_behind = is_behind
+        if self._limit and allowance.spent() and allowance.run_s >= self._saved_s + _SAVE_EVERY_S:
+            self._save(now_s)  # or a gateway that often reboots would never see the hour pass
+        cost = self._attempt(now_s) if allowance.run_s >= self._retry_s else 0
+        is_behind = bool(self.trouble) or self._lacks_bytes
+        if is_behind != self._is_behind and self._disk.note_behind(is_behind):
+            self._is_behind = is_behind
         return cost
 
-    def _save(self, now_s: float) -> None:
+    def _save(self, now_s: float) -> bool:
         self._saved_s = self._allowance.run_s
-        self._disk.note(self._number, self._allowance.pack(), now_s)
+        return self._disk.note(self._number, self._allowance.pack(), now_s)
 
     def _attempt(self, now_s: float) -> int:
         allowance, overhead = self._allowance, self._line.overhead_bytes()
@@ -114,11 +122,9 @@ class Uploader:
             self._fail(f"it keeps what it takes for later: {refusal}", cost)
             return cost
         self.trouble, self._pause_s, self._heartbeat_s = "", _RETRY_S_MIN, allowance.run_s + HEARTBEAT_S
-        self._most_bytes = min(max(2 * self._most_bytes, _UPLOAD_BYTES_MIN), _UPLOAD_BYTES_MAX)
-        try:
-            self._disk.forget(chosen, now_s)
-        except OSError as error:  # they go again after a pause, which does no harm
-            self._fail(f"its disk fails, so it sends some readings again: {error}", cost)
+        most = min(max(2 * self._most_bytes, _UPLOAD_BYTES_MIN), _UPLOAD_BYTES_MAX, self._line_bytes())
+        self._most_bytes = ceil(most)
+        self._disk.forget(chosen, now_s)
         return cost
 
     def _fail(self, why: str, cost: int) -> None:

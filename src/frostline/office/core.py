@@ -74,6 +74,7 @@ class Memory(Struct):
     named: bytes = b""  # for each mote: 1 from an event that named it as lost, until it is heard again
     is_sealing: bool | None = None
     has_stopped_sealing: bool = False  # from that alarm, until a round seals
+    forgiven_s: dict[int, float] = {}  # by gateway: when its penalty for false batches will have worn off
 
 
 class Change(NamedTuple):
@@ -106,7 +107,7 @@ class Office:
     def __init__(self, survey: Survey, memory: Memory | None = None) -> None:
         self.survey = survey
         self.memory = memory or Memory()
-        self._forgiven_s: dict[int, float] = {}  # by gateway: when it will have paid for what it sent
+        self._forgiven_s = dict(self.memory.forgiven_s)  # which `check` changes, though it changes no memory
 
     def take(self, gateway: int, raw: bytes, now_s: float) -> Outcome:
         """Take an upload that came with this gateway's credential, or raise `Refused`."""
@@ -200,7 +201,7 @@ class Office:
             self._forgiven_s.clear()
             for known in self.memory.gateways.values():
                 known.called_s, known.witness = min(known.called_s, now_s), Witness()
-        self.memory.at_s = now_s
+        self.memory.at_s, self.memory.forgiven_s = now_s, dict(self._forgiven_s)
 
     def _require_new(self, heartbeat: Heartbeat) -> None:
         known = self.memory.gateways.get(heartbeat.gateway)

@@ -3,10 +3,13 @@
 The office keeps only a digest of each gateway's token, so a copy of that list lets nobody in.
 """
 
+import fcntl
 import hashlib
 import os
 import secrets
 import ssl
+from collections.abc import Iterator
+from contextlib import contextmanager
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -94,6 +97,21 @@ class Gatekeeper:
             with sole_writer(path.parent):
                 _write_secrets({} if path.exists() else {path: _new_certificate()})
         return path
+
+
+@contextmanager
+def sole_office(home: Path) -> Iterator[None]:
+    """Hold a lock that lets only one office run for this survey.
+
+    Two offices would each publish everything, and overwrite each other's memory.
+    """
+    (home / FOLDER).mkdir(exist_ok=True)
+    with (home / FOLDER / "running").open("a") as lock:
+        try:
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError as error:
+            raise UserError(f"an office is running for {home} already; stop that one first") from error
+        yield
 
 
 def _new_certificate() -> bytes:

@@ -1,7 +1,6 @@
 """The running office: its server, its clock's ticks, its publishers, and a watch on the drone's archive."""
 
 import asyncio
-import fcntl
 import logging
 import signal
 import socket
@@ -9,8 +8,8 @@ import sqlite3
 import ssl
 import threading
 import time
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import closing, contextmanager, suppress
+from collections.abc import Callable, Sequence
+from contextlib import closing, suppress
 from functools import lru_cache
 from pathlib import Path
 from typing import NamedTuple
@@ -26,7 +25,7 @@ from frostline.formats.survey_file import read_survey
 from frostline.geo.places import Places
 from frostline.office.alarms import ENDINGS
 from frostline.office.core import Office
-from frostline.office.credentials import FOLDER, Gatekeeper
+from frostline.office.credentials import Gatekeeper
 from frostline.office.publisher import Publisher
 from frostline.office.server import Server
 from frostline.office.service import Service
@@ -98,21 +97,6 @@ class _Declarations:
             return Reader(self._name, self._metadata, site_at(None, source, path, archive, _log.warning))
 
 
-@contextmanager
-def sole_office(home: Path) -> Iterator[None]:
-    """Hold a lock that lets only one office run for this survey.
-
-    Two offices would each publish everything, and overwrite each other's memory.
-    """
-    (home / FOLDER).mkdir(exist_ok=True)
-    with (home / FOLDER / "running").open("a") as lock:
-        try:
-            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError as error:
-            raise UserError(f"an office is running for {home} already; stop that one first") from error
-        yield
-
-
 def run_office(
     setup: Setup, sockets: list[socket.socket], tls: ssl.SSLContext | None, on_ready: Callable[[], None]
 ) -> None:
@@ -124,6 +108,8 @@ def run_office(
     with closing(Store(setup.archive, survey)) as store:
         if store.repair:
             _log.error("%s. `frostline archive check` says whether any readings are lost", store.repair)
+        if store.has_lost_its_memory():
+            _log.error("damage has taken what the office knew of the motes, so earlier alarms get no ending")
         publishers: list[Publisher] = []
 
         def wake_publishers() -> None:

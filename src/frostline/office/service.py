@@ -24,6 +24,10 @@ class NotSaved(Exception):
     """The office's disk has failed or is full, so the gateway must keep its upload."""
 
 
+class Withdrawn(Exception):
+    """The credential with which an upload began has been withdrawn since, and nothing has changed."""
+
+
 class Service:
     """Takes uploads, and saves their results before it returns. Threads may share one.
 
@@ -40,15 +44,21 @@ class Service:
     ) -> None:
         self.office = office
         self.disk_alarm: Event | None = None  # while nothing can be saved. It is published from memory
+        self._unsaved_alarm: Event | None = None
         self._store, self._now_s, self._admitted, self._on_news = store, now_s, admitted, on_news
         self.turn = threading.Lock()  # held while the memory changes, and while a publisher reads records
         self._saved = copy_of(office.memory)
         self._saved_real_s = -inf
 
-    def take(self, gateway: int, raw: bytes) -> int:
-        """Check and save an upload, and return how many readings are new. Raises `Refused` or `NotSaved`."""
+    def take(self, gateway: int, raw: bytes, is_admitted: Callable[[], bool] = lambda: True) -> int:
+        """Check and save an upload, and return how many readings are new.
+
+        `is_admitted` is asked just before the save. Raises `Refused`, `Withdrawn` or `NotSaved`.
+        """
         checked = self.office.check(gateway, raw, self._now_s())  # while others are being saved
         with self.turn:
+            if not is_admitted():
+                raise Withdrawn
             new = self._save(self.office.accept(checked, self._now_s()), gateway)
         try:
             self._store.settle()  # which may wait for a reader, so alarms must be free to go meanwhile
@@ -84,15 +94,19 @@ class Service:
         self.turn.acquire()
 
     def _save(self, outcome: Outcome, gateway: int = -1) -> int:
+        alarm = self._unsaved_alarm  # so that a destination that is down gets it later
         try:
-            new = self._store.save(outcome, self.office.memory, gateway)
+            events = [alarm, *outcome.events] if alarm else outcome.events
+            new = self._store.save(outcome._replace(events=events), self.office.memory, gateway)
         except BaseException as error:
             at_s, self.office.memory = self.office.memory.at_s, copy_of(self._saved)
             if not isinstance(error, sqlite3.Error):
                 raise
             raise self._not_saved(error, at_s) from error
         self._saved, self._saved_real_s = copy_of(self.office.memory), time.monotonic()
-        if new or outcome.events:
+        if alarm:
+            self._unsaved_alarm = None
+        if new or events:
             self._on_news()
         return new
 
@@ -102,6 +116,6 @@ class Service:
             why += "; start the office again, which repairs it"
         if not self.disk_alarm:
             _log.error("DISK FULL OR FAILED: %s. The gateways keep their readings meanwhile", why)
-            self.disk_alarm = Event("office_disk_full", at_s)
+            self.disk_alarm = self._unsaved_alarm = Event("office_disk_full", at_s)
             self._on_news()
         return NotSaved(why)

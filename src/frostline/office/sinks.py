@@ -12,7 +12,8 @@ from collections.abc import Iterator, Sequence
 from datetime import datetime
 from hashlib import blake2b
 from http import HTTPStatus
-from urllib.parse import SplitResult, parse_qsl, quote, unquote, urlsplit
+from typing import Any
+from urllib.parse import SplitResult, parse_qsl, quote, unquote, urlencode, urlsplit
 
 import msgspec
 import requests
@@ -20,13 +21,15 @@ from paho.mqtt import client as mqtt
 from paho.mqtt.enums import CallbackAPIVersion
 
 from frostline.errors import UserError
-from frostline.office.values import Notice, Values
+from frostline.office.values import Notice, Revised, Values
 
 Message = Values | Notice
 
 _TIMEOUT_S = 20
 _POLL_S = 0.1
 _REASON_MAX = 200  # characters of another program's answer
+_OF_THE_CONTENT = 400, 413, 415, 422  # the statuses that blame a message, and not the address or the server
+_SINGLE, _DOUBLE = "'", '"'
 _NOT_IN_A_LEVEL = re.compile(r"[%+#/]|[^ -~]")
 
 _log = logging.getLogger("frostline.office")
@@ -36,11 +39,16 @@ class Undelivered(Exception):
     """Some messages may not have arrived. The text says why, and has no secret."""
 
 
+class Rejected(Undelivered):
+    """The destination works, but would not take one of the messages."""
+
+
 class Sink:
     """One destination. Its address may hold a password, so only its `name` and `key` are shown or stored."""
 
     takes_values = True
     takes_notices = True
+    keeps_points = False  # it has one value for each channel and time, which a later message replaces
     at_once = 100  # messages
 
     def __init__(self, option: str, url: str, schemes: Sequence[str]) -> None:
@@ -67,28 +75,38 @@ class Mqtt(Sink):
         if "+" in self._prefix or "#" in url or not self._prefix.isprintable():
             raise UserError("--mqtt has a + or a # that no topic may have; in a password, write # as %23")
         self._client: mqtt.Client | None = None
+        self._has_hung_up = threading.Event()  # the broker, which the client's `is_connected` does not show
         self._refusal = ""  # what the broker has said against the connection or a message
 
     def send(self, messages: Sequence[Message]) -> None:
         """Publish the messages, and wait for the broker to acknowledge each.
 
-        After a failure the client is replaced, since the old one would send its own queue again.
+        After a failure the client is replaced, since the old one would send its own queue again. A broker may
+        refuse a message by hanging up, so a failure counts as a refusal if a new connection succeeds.
         """
+        client = self._reached()
         try:
-            client = self._client = self._connected()
             sent = [client.publish(self.topic_of(one), msgspec.json.encode(one), qos=1) for one in messages]
             for one in sent:
                 deadline_s = time.monotonic() + _TIMEOUT_S
                 while not one.is_published():
-                    if not client.is_connected() or time.monotonic() > deadline_s:
-                        raise OSError("the broker did not acknowledge a message")
+                    if self._has_hung_up.is_set() or time.monotonic() > deadline_s:
+                        raise OSError("the broker did not acknowledge it")
                     one.wait_for_publish(_POLL_S)
         except (OSError, RuntimeError) as error:
             self._hang_up()
-            raise Undelivered(str(error)) from error
+            self._reached()
+            raise Rejected(str(error)) from error
         if self._refusal:
             why, self._refusal = self._refusal, ""
-            raise Undelivered(f"the broker refused a message: {why}")
+            raise Rejected(f"the broker answered {why!r}")
+
+    def _reached(self) -> mqtt.Client:
+        try:
+            return self._connected()
+        except (OSError, RuntimeError) as error:
+            self._hang_up()
+            raise Undelivered(str(error)) from error
 
     def topic_of(self, message: Message) -> str:
         if isinstance(message, Values):
@@ -101,7 +119,7 @@ class Mqtt(Sink):
 
         It speaks MQTT 5, in which a broker says when its access rules have dropped a message.
         """
-        if self._client and self._client.is_connected():
+        if self._client and not self._has_hung_up.is_set():
             return self._client
         self._hang_up()
         url, answered, self._refusal = self._url, threading.Event(), ""
@@ -113,6 +131,8 @@ class Mqtt(Sink):
             self._refusal = str(code) if code.is_failure else self._refusal
             answered.set()
 
+        has_hung_up = self._has_hung_up = threading.Event()
+        client.on_disconnect = lambda *_: has_hung_up.set()
         client.on_connect = lambda _client, _data, _flags, code, _properties: note(code)
         client.on_publish = lambda _client, _data, _id, code, _properties: note(code)
         if url.username:
@@ -137,14 +157,14 @@ class _Http(Sink):
         super().__init__(option, url, ("http", "https"))
         self._session, self._ca_file = requests.Session(), ca_file
 
-    def _post(self, body: bytes, content_type: str) -> requests.Response:
+    def _post(self, body: bytes, content_type: str, url: SplitResult | None = None) -> requests.Response:
         """Post the body, and return the response.
 
         No redirection is followed, since that would turn the POST into a GET that seems to succeed.
         """
         try:
             return self._session.post(
-                self._url.geturl(),
+                (url or self._url).geturl(),
                 body,
                 headers={"Content-Type": content_type},
                 timeout=_TIMEOUT_S,
@@ -153,10 +173,13 @@ class _Http(Sink):
             )
         except requests.RequestException as error:  # whose text has the address
             raise Undelivered(f"no answer ({type(error).__name__})") from error
+        except OSError as error:  # the file of authorities is gone
+            raise Undelivered(str(error)) from error
 
-    def _require_success(self, response: requests.Response) -> None:
+    def _require_success(self, response: requests.Response, words: str) -> None:
         if not HTTPStatus.OK <= response.status_code < HTTPStatus.MULTIPLE_CHOICES:
-            raise Undelivered(f"it answered {response.status_code} {response.reason!r}")
+            kind = Rejected if response.status_code in _OF_THE_CONTENT else Undelivered
+            raise kind(f"it answered {response.status_code} {words.strip()[:_REASON_MAX]!r}")
 
 
 class Webhook(_Http):
@@ -171,7 +194,8 @@ class Webhook(_Http):
     def send(self, messages: Sequence[Message]) -> None:
         for one in messages:
             if isinstance(one, Notice) and one.alarm:
-                self._require_success(self._post(msgspec.json.encode(one), "application/json"))
+                response = self._post(msgspec.json.encode(one), "application/json")
+                self._require_success(response, response.reason)
 
 
 class Influx(_Http):
@@ -180,6 +204,7 @@ class Influx(_Http):
     """
 
     takes_notices = False
+    keeps_points = True
 
     def __init__(self, url: str, token: str | None = None, ca_file: str | None = None) -> None:
         super().__init__("influx", url, ca_file)
@@ -192,13 +217,46 @@ class Influx(_Http):
             self._session.headers["Authorization"] = f"Token {token}"
 
     def send(self, messages: Sequence[Message]) -> None:
-        if not (lines := [line for one in messages if isinstance(one, Values) for line in lines_of(one)]):
+        records = [one for one in messages if isinstance(one, Values)]
+        if not (lines := [line for one in records for line in lines_of(one)]):
             return
+        # A write cannot remove a field, so a point that is to lose its value is deleted first.
+        stale = [
+            point
+            for one in records
+            if isinstance(one, Revised)
+            for point in _points_of(one)
+            if point["fields"]["value"] is None
+        ]
+        refusal = next(filter(None, map(self._delete, stale)), None)
         response = self._post("\n".join(lines).encode(), "text/plain; charset=utf-8")
         if 400 <= response.status_code < 500 and "beyond retention policy" in response.text:
             _log.warning("%s keeps no values as old as some of these, and has taken the rest", self.name)
-        elif response.status_code >= HTTPStatus.MULTIPLE_CHOICES:
-            raise Undelivered(f"it answered {response.status_code}: {response.text.strip()[:_REASON_MAX]!r}")
+        else:
+            self._require_success(response, response.text)
+        if refusal:
+            raise Rejected(f"it has taken the flag, but may keep an earlier value: {refusal}")
+
+    def _delete(self, point: dict[str, Any]) -> str:
+        """Delete the point. Return why InfluxDB would not, or nothing."""
+        url, time = self._url, f"{point['time']:%Y-%m-%dT%H:%M:%S.%fZ}"
+        folder, tags = url.path.rpartition("/")[0], {key: one for key, one in point["tags"].items() if one}
+        if "bucket" in dict(parse_qsl(url.query)):
+            named = {"_measurement": point["measurement"], **tags}
+            terms = (f"{key}={_quoted(one, _DOUBLE)}" for key, one in named.items())
+            body = msgspec.json.encode({"start": time, "stop": time, "predicate": " AND ".join(terms)})
+            response = self._post(body, "application/json", url._replace(path=f"{folder}/delete"))
+        else:
+            same = " AND ".join(f'"{key}" = {_quoted(one, _SINGLE)}' for key, one in tags.items())
+            query = f"DELETE FROM {point['measurement']} WHERE {same} AND time = '{time}'"
+            body, form = urlencode({"q": query}).encode(), "application/x-www-form-urlencoded"
+            response = self._post(body, form, url._replace(path=f"{folder}/query"))
+        if (
+            HTTPStatus.OK <= response.status_code < HTTPStatus.MULTIPLE_CHOICES
+            and '"error"' not in response.text
+        ):
+            return ""
+        return f"it answered {response.status_code} {response.text.strip()[:_REASON_MAX]!r}"
 
 
 def lines_of(record: Values) -> Iterator[str]:
@@ -209,6 +267,10 @@ def lines_of(record: Values) -> Iterator[str]:
     """
     from influxdb_client.client.write.point import Point  # which is slow to import
 
+    return (Point.from_dict(point).to_line_protocol() for point in _points_of(record))
+
+
+def _points_of(record: Values) -> Iterator[dict[str, Any]]:
     if record.time and not record.time_in_doubt:
         for channel, flag in record.flags.items():
             tags = {"survey": record.survey, "station": record.station, "mote": str(record.mote)}
@@ -216,14 +278,17 @@ def lines_of(record: Values) -> Iterator[str]:
                 "depth_m" if record.kind == "borehole" else "field": channel,
                 "unit": record.units[channel],
             }
-            point = {
+            yield {
                 "measurement": record.kind,
                 # Line protocol has no way to write a backslash at the end of a tag, or before a comma.
                 "tags": {key: text.replace("\\", "%5C") for key, text in tags.items()},
                 "fields": {"value": record.values[channel], "flag": flag},
                 "time": datetime.fromisoformat(record.time),
             }
-            yield Point.from_dict(point).to_line_protocol()
+
+
+def _quoted(tag: str, mark: str) -> str:
+    return mark + tag.replace(mark, f"\\{mark}") + mark
 
 
 def level(name: str) -> str:

@@ -12,6 +12,7 @@ from frostline.drone.archive import Archive, open_archive, open_for_flight, seri
 from frostline.drone.archive.office_access import OfficeWriter
 from frostline.drone.archive.office_file import (
     ARRIVALS,
+    TIME_OF_RECORD,
     Arrival,
     OfficeHead,
     add_arrivals,
@@ -22,15 +23,15 @@ from frostline.drone.archive.office_file import (
 from frostline.drone.archive.tables import UNREADABLE, Row
 from frostline.errors import UserError
 from frostline.formats.reading import describe_reading, is_marked_urgent, stamp_s_of
-from frostline.formats.survey import HOUR_S, Survey
+from frostline.formats.survey import Survey
 from frostline.geo.places import Places
 from frostline.office.alarms import Event
 from frostline.office.core import Memory, Outcome
 
 _ROWS_AT_ONCE = 5_000
+DAMAGED = "it is damaged in the office's file"  # why an item may be set aside
+_ASIDE = "FROM set_aside WHERE key = ? AND is_event = ? AND number = ?"
 _FRESH_S = 90 * 60  # a reading's age at which it is part of a backlog
-_PARTS_WITHIN_S = 48 * HOUR_S  # of each other's stamps, the parts of one record are looked for
-_PARTS_NEAR_S = 120  # as they nearly always are
 
 
 class Destination(NamedTuple):
@@ -41,6 +42,13 @@ class Destination(NamedTuple):
     reading: int | None  # the number of the last that it has acknowledged, or None if it takes none
     event: int | None
     trouble: str = ""  # why the last attempt failed
+
+
+class Item(NamedTuple):
+    """A reading or an event, by its number in the office's file."""
+
+    is_event: int
+    number: int
 
 
 class Store:
@@ -65,6 +73,10 @@ class Store:
     def settle(self) -> None:
         """Return once a copy of the file alone would have all that was saved. Any thread may call this."""
         self._writer.settle()
+
+    def has_lost_its_memory(self) -> bool:
+        """Whether the file has events, and so once had a memory, but has none that can be read."""
+        return self.memory() == Memory() and bool(self.events_after(0, 1))
 
     def memory(self) -> Memory:
         return memory_in(self._connection)
@@ -136,19 +148,30 @@ class Store:
         rows = self._run(query, (mote, stamp_s_of(reading), reading)).fetchall()
         return next((Arrival(*row[:-2]) for row in rows if is_sound(row)), None)
 
-    def earlier_parts(self, number: int, part: Arrival, wanted: int) -> list[Arrival]:
-        """For a record that takes several readings: its other parts that arrived before the reading `part`.
+    def of_the_same_time(self, one: Arrival) -> list[tuple[int, Arrival]]:
+        """The mote's sound readings whose payloads have this one's time of measurement, each with its number.
 
-        They are the same mote's readings with the same time of measurement and length.
+        They include this reading, and are in the order of their stamps.
         """
-        query = f"""
-            {ARRIVALS} INDEXED BY reading_once WHERE mote = ? AND at_s BETWEEN ? AND ? AND number < ?
-            AND substr(payload, 5, 5) = ?"""
-        for within_s in _PARTS_NEAR_S, _PARTS_WITHIN_S:
-            values = part.mote, part.at_s - within_s, part.at_s + within_s, number, part.payload[4:9]
-            if len(rows := self._run(query, values).fetchall()) >= wanted:
-                break
-        return [Arrival(*row[:-2]) for row in rows if is_sound(row)]
+        query = f"{ARRIVALS} INDEXED BY readings_by_time WHERE mote = ? AND {TIME_OF_RECORD} = ?"
+        rows = self._run(f"{query} ORDER BY at_s, reading", (one.mote, one.payload[4:8])).fetchall()
+        return [(number, found) for number, found in _numbered(rows) if found]
+
+    def set_aside(self, key: str, item: Item, why: str) -> None:
+        """Note that the destination has not got this item, though it may go on to later ones."""
+        query = "INSERT INTO set_aside VALUES (?, ?, ?, ?) ON CONFLICT DO UPDATE SET why = excluded.why"
+        if not self._run(f"SELECT 1 {_ASIDE} AND why = ?", (key, *item, why)).fetchone():
+            with self._writing():
+                self._run(query, (key, *item, why))
+
+    def take_back(self, key: str, item: Item) -> None:
+        with self._writing():
+            self._run(f"DELETE {_ASIDE}", (key, *item))
+
+    def next_set_aside(self, key: str, after: Item) -> Item | None:
+        query = "SELECT is_event, number FROM set_aside WHERE key = ? AND (is_event, number) > (?, ?)"
+        row = self._run(f"{query} ORDER BY is_event, number LIMIT 1", (key, *after)).fetchone()
+        return row and Item(*row)
 
     # The archive beside it
 
@@ -212,6 +235,13 @@ def memory_in(connection: sqlite3.Connection) -> Memory:
 def destinations_in(connection: sqlite3.Connection) -> list[Destination]:
     rows = connection.execute(f"SELECT {', '.join(Destination._fields)} FROM destinations WHERE is_used")
     return list(map(Destination._make, rows.fetchall()))
+
+
+def set_aside_in(connection: sqlite3.Connection, key: str) -> tuple[int, str]:
+    """How many items the destination has not got though their turn has passed, and why it refused one."""
+    query = "SELECT count(*), max(nullif(why, ?)) FROM set_aside WHERE key = ?"
+    count, why = connection.execute(query, (DAMAGED, key)).fetchone()
+    return count, why or ""
 
 
 def event_in(record: bytes) -> Event | None:

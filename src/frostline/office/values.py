@@ -1,19 +1,22 @@
 """The messages that the office publishes: one for each record, and one for each event (docs/gateway.md).
 
 A record is read by the same code as in an export, so it has the site file's names, corrections and flags. It
-is judged alone, as it arrives: what later readings or flights show of it is only in the archive.
+is judged alone, as it arrives: what later flights show of it is only in the archive. Only a database,
+which keeps one value for each time, gets it as judged beside the other records of that time.
 
 A *record* is one row of a logger's values, and may take several readings, which are its *parts*. The *site
 file* is where the user describes the survey's boreholes and other sensors.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from datetime import UTC, datetime
 from functools import lru_cache
 from hashlib import blake2b
 from typing import Literal
 
+import msgspec
+import numpy as np
 from msgspec import Struct
 
 from frostline.drone.archive import Readings
@@ -28,8 +31,8 @@ from frostline.formats.survey import HOUR_S
 from frostline.office.alarms import Event, describe
 from frostline.sites import records
 from frostline.sites.history import Holdings, history_of
-from frostline.sites.series import Flag
-from frostline.sites.stations import Site, Station, name_channel
+from frostline.sites.series import Flag, Series
+from frostline.sites.stations import Channel, Site, Station, name_channel
 
 CELSIUS = "°C"
 _RECORDS_KEPT = 2_000
@@ -53,6 +56,13 @@ class Values(Struct, kw_only=True):
     values: dict[str, float | None] = {}  # None unless its flag is "good"
     units: dict[str, str] = {}
     flags: dict[str, str] = {}
+
+
+class Revised(Values, kw_only=True):
+    """The values of a record's channels, as an export judges them beside other records of the same time.
+
+    They replace any that a database has for those channels.
+    """
 
 
 class Notice(Struct, kw_only=True):
@@ -83,6 +93,10 @@ class Reader:
         """How many other readings belong to the same record as this one."""
         return int(records.parts_around([one.payload]).sum()) if self._station_of(one) else 0
 
+    def has_its_own_time(self, one: Arrival) -> bool:
+        """Whether this reading, which is a whole record, has values and a time of measurement."""
+        return any(one.payload[4:8]) and self.values_of((one,)).kind != "payload"
+
     def completed_by(self, one: Arrival, earlier: Sequence[Arrival]) -> list[Arrival]:
         """All parts of a record, if `one` is the part that completes it, or else [].
 
@@ -98,6 +112,26 @@ class Reader:
         if one.payload in parts or records.join([*parts, one.payload]).bodies == [None]:
             return []
         return [*parts.values(), one]
+
+    def revised(self, parts: Sequence[Arrival], of_its_time: Sequence[Arrival]) -> Values:
+        """The message for a database, given all of the mote's readings with that time, its `parts` too."""
+        message = self.values_of(tuple(parts))
+        if len(of_its_time) == len(parts) or message.time_in_doubt or message.kind == "payload":
+            return message
+        revised = msgspec.convert(msgspec.to_builtins(message), Revised)
+        if self._site and message.time and (station := self._site.stations.get(message.station)):
+            _, series, *_ = history_of(self._site, station, self._holdings(_as_readings(of_its_time)))
+            time_s = datetime.fromisoformat(message.time).timestamp()
+            for row in np.flatnonzero(series.times_s == time_s).tolist():
+                for channel, value, flag in _cells(series, row):
+                    if (name := name_channel(channel)) in revised.flags:
+                        _add(revised, name, value, revised.units[name], Flag(flag))
+        return revised
+
+    def _holdings(self, readings: Readings) -> Holdings:
+        """What `history_of` needs of an archive that has only these readings, which are of one mote."""
+        own = readings.mote[0]
+        return Holdings(lambda mote: readings if mote == own else Readings(), (), {}, 0, self._metadata)
 
     def _values_of(self, parts: tuple[Arrival, ...]) -> Values:
         """The message for a whole record. The last of `parts` is the one that arrived last."""
@@ -146,23 +180,26 @@ class Reader:
         if not self._site:
             return False
         own = self._station_of(one)
-        holdings = Holdings(
-            lambda mote: readings if mote == one.mote else Readings(), (), {}, 0, self._metadata
-        )
+        holdings = self._holdings(readings)
         for station in [own] if own else {one for one, _ in self._site.by_mote.get(one.mote, ())}:
             _, series, raw, raw_flags, _ = history_of(self._site, station, holdings)
             if not len(raw.times_s):
                 continue
             if len(series.times_s):
-                cells = zip(series.channels, series.values[0].tolist(), series.flags[0].tolist(), strict=True)
+                cells = _cells(series, 0)
             else:  # its time is in doubt or outside every deployment, so it has no good value
                 cells = zip(station.fields, raw.values[0].tolist(), raw_flags[0].tolist(), strict=True)
+            logged = (
+                station.fields if raw.deployments[0] < 0 else station.deployments[raw.deployments[0]].channels
+            )
             for channel, value, flag in cells:
+                if flag == Flag.missing and channel not in logged:  # it is another logger's
+                    continue
                 unit = CELSIUS if station.kind == "borehole" else station.fields[channel].unit
                 _add(message, name_channel(channel), value, unit, Flag(flag))
             message.station, message.kind = station.name, station.kind
             message.time = iso(datetime.fromtimestamp(int(raw.times_s[0]), UTC))
-            message.time_in_doubt = bool((raw_flags == Flag.time_in_doubt).any())
+            message.time_in_doubt = bool(raw.in_doubt[0])
             if own:  # a row that is submitted again makes other readings, with the same payloads
                 message.id = _digest(b"".join([one.mote.to_bytes(4), *sorted(readings.payload)]))
             return True
@@ -174,8 +211,11 @@ class Reader:
         Return whether they are.
         """
         probe, [reading, *_] = self._metadata.probe, readings.rows()
+        names = message.station, str(reading.mote)
+        # The site file has not taken it as a station's, so it must not go under that station's name.
+        name = next((one for one in names if not (self._site and one in self._site.stations)), None)
         with suppress(Malformed):
-            if probe:
+            if probe and name:
                 profile = probe.unpack(reading.payload)
                 if profile.time:
                     message.id = _digest(reading.mote.to_bytes(4) + reading.payload)
@@ -187,9 +227,13 @@ class Reader:
                         Flag.missing if value is None else Flag.error_code if is_error_code(value) else flag
                     )
                     _add(message, name_channel(depth_m), value, CELSIUS, flag)
-                message.kind = "borehole"
+                message.station, message.kind = name, "borehole"
                 return True
         return False
+
+
+def _cells(series: Series, row: int) -> Iterator[tuple[Channel, float, int]]:
+    return zip(series.channels, series.values[row].tolist(), series.flags[row].tolist(), strict=True)
 
 
 def _add(message: Values, channel: str, value: float | None, unit: str, flag: Flag) -> None:

@@ -201,7 +201,7 @@ def _of_the_office(view: View, office: OfficeView) -> Iterator[Metric]:
     yield by_mote("gateway_call_age_seconds", "The time since its last call.", ages_s)
     waiting = ((one.mote, one.waiting_bytes) for one in gateways if one.is_heard)
     yield by_mote("gateway_waiting_bytes", "What it has yet to send.", waiting)
-    behind = {one.name: one.waiting for one in office.publishing}
+    behind = {one.name: one.waiting + one.set_aside for one in office.publishing}
     yield _counts(
         "unpublished", "Readings and events that a destination lacks.", "destination", behind, behind
     )

@@ -43,7 +43,7 @@ def office_lines(view: View) -> Iterator[str]:
         waiting = f", with {counted(one.waiting_bytes, 'byte')} still to send" * bool(one.waiting_bytes)
         yield f"gateway {view.geography.label(one.mote)}: {called}{waiting}"
     for sink in office.publishing:
-        yield f"{sink.name}: {f'{sink.waiting:,} waiting' if sink.waiting else 'up to date'}"
+        yield f"{sink.name}: {sink.summary()}"
     for newest in view.newest_values[:_NEWEST_MAX]:
         values = [f"{channel} {value}" for channel, value in newest.as_text().items()]
         values[_VALUES_MAX:] = ["…"] * (len(values) > _VALUES_MAX)

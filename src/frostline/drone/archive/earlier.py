@@ -16,7 +16,6 @@ from pathlib import Path
 import msgspec
 
 from frostline.drone.archive.building import SMALL, Contents, Progress, fill
-from frostline.drone.archive.pages import rows_in
 from frostline.drone.archive.salvage import (
     EVERY_HOUR,
     Heap,
@@ -50,6 +49,7 @@ from frostline.formats.reading import describe_reading, is_authentic, raw_of
 from frostline.formats.survey import HOUR_S, MOTES_MAX, Survey
 from frostline.geo.geography import Geography
 from frostline.mote.time.clock import LAST_S
+from frostline.sqlite_pages import rows_in
 
 FIRST_WITH_CHECKSUMS = 3
 

@@ -24,7 +24,6 @@ from frostline.drone.archive.earlier import (
     take_over_unchecked,
     take_over_whole,
 )
-from frostline.drone.archive.pages import rows_in
 from frostline.drone.archive.record import fingerprint_of
 from frostline.drone.archive.salvage import HEAD_TYPES, head_of, open_as_it_is, salvage
 from frostline.drone.archive.tables import (
@@ -43,6 +42,7 @@ from frostline.drone.archive.tables import (
 from frostline.errors import UserError
 from frostline.formats.survey import Survey
 from frostline.formats.version import NewerFormat
+from frostline.sqlite_pages import rows_in
 
 LOG = "-wal"
 _LOG_HEADER_BYTES = 32  # which change whenever SQLite begins the log anew

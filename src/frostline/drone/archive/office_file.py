@@ -24,6 +24,7 @@ from frostline.drone.archive.tables import PAGE_BYTES, Row, checksum
 FORMAT = 1  # SQLite's `user_version`
 APPLICATION_ID = 0x46524F46  # "FROF"
 NOBODY = -1  # the mote of a lost row of which only the number is known
+TIME_OF_RECORD = "substr(payload, 5, 4)"  # the bytes in which a record or a profile has its own time
 FIRST_TABLES = (
     "TABLE head (fingerprint BLOB, id INT, places BLOB, mark INT, flights INT, lineage INT)",
     """TABLE readings (
@@ -42,6 +43,7 @@ FIRST_TABLES = (
 LATER_TABLES = (
     "TABLE extent (last INT, checksum INT)",
     "TABLE set_aside (key TEXT, is_event INT, number INT, why TEXT, UNIQUE (key, is_event, number))",
+    f"INDEX readings_by_time ON readings (mote, {TIME_OF_RECORD})",
 )
 
 
@@ -104,7 +106,7 @@ def make(path: Path, head: OfficeHead) -> None:
 def add_later_tables(connection: sqlite3.Connection, are_temporary: bool) -> None:
     found = {name for (name,) in connection.execute("SELECT name FROM sqlite_master")}
     for one in LATER_TABLES:
-        if one.split()[1] not in found:
+        if one.split()[1] not in found and (one.startswith("TABLE") or not are_temporary):
             connection.execute(f"CREATE {'TEMP ' * are_temporary}{one}")
 
 

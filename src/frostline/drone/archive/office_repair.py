@@ -2,8 +2,8 @@
 
 SQLite lays any log that it finds over a file, even over a backup that has taken the place of the log's own
 file. So a log counts as the file's own only if the two together are whole, and have every sound reading that
-the file has alone. In any other case a new file is built from the pages of both (pages.py). Each reading
-keeps its number there, so the destinations go on from where they were.
+the file has alone. In any other case a new file is built from the pages of both (sqlite_pages.py). Each
+reading keeps its number there, so the destinations go on from where they were.
 """
 
 import shutil
@@ -36,13 +36,13 @@ from frostline.drone.archive.office_file import (
     new_head,
     note_extent,
 )
-from frostline.drone.archive.pages import cells_in, hidden_rows_in
 from frostline.drone.archive.record import fingerprint_of
 from frostline.drone.archive.salvage import passes_sqlites_check
 from frostline.drone.archive.tables import PAGE_BYTES, UNREADABLE, Damaged, Row
 from frostline.errors import UserError
 from frostline.formats.survey import Survey
 from frostline.formats.version import NewerFormat
+from frostline.sqlite_pages import cells_in, hidden_rows_in
 
 _LOG_HEAD_BYTES = 32
 _FRAME_HEAD_BYTES = 24  # before each page in a log. It begins with the page's number

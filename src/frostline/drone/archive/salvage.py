@@ -15,7 +15,6 @@ from msgspec.msgpack import decode, encode
 
 from frostline.drone.archive import blocks
 from frostline.drone.archive.building import Contents, Progress, fill, number_without_holes
-from frostline.drone.archive.pages import rows_in
 from frostline.drone.archive.patches import are_in_turn, as_one_row
 from frostline.drone.archive.saves import TWINS, exact_take_offs_s, lacks_last_flight, saves_in
 from frostline.drone.archive.series import SERIES, joined
@@ -38,6 +37,7 @@ from frostline.drone.archive.tables import (
 )
 from frostline.drone.archive.updates import Archive
 from frostline.drone.coverage import spans_of
+from frostline.sqlite_pages import rows_in
 
 EVERY_HOUR = "flights", 0  # the loss of this part leaves no verdict
 HEAD_TYPES = int, int, bytes, int, int
