@@ -24,6 +24,7 @@ from frostline.device.first_image import begin_life, prepare_flash
 from frostline.device.flash import DeviceFlash, open_flash
 from frostline.device.flash_fates import FlashFates
 from frostline.device.folder import MoteFolder
+from frostline.device.held_watch import HeldWatch
 from frostline.device.host import HardwareClock, Host
 from frostline.device.key_watch import KeyWatch
 from frostline.device.outage import OutageWatch
@@ -142,17 +143,6 @@ def _opener_for(settings: MoteSettings, spec: str) -> Callable[[], Radio] | Call
     return radio_opener(spec, settings.config.mote)
 
 
-def _reply_of(fate: str, may_be_kept: bool) -> dict[str, Any]:
-    """The reply to a sensor that asks what has become of a reading.
-
-    A reading that a drone has fetched, or that a quorum holds unsealed, counts as pending even after the mote
-    has erased it. Only the second kind can then still seal.
-    """
-    if fate not in ("fetched", "held"):
-        return {"state": fate}
-    return {"state": "pending", fate: True} | ({} if may_be_kept else {"erased": True})
-
-
 class Daemon:
     """Runs one mote on a device. It boots the mote when it is made, and sends the mote's frames and notices
     on.
@@ -195,9 +185,10 @@ class Daemon:
         self._host: Host[Mote] = Host(_factory_for(gateway), config, settings.protocol, flash, self._clock)
         self._mote = self._host.mote
         on_flash = FlashFates(self._mote.state)
-        self._seals = SealWatch(self._mote)
         self._own = OwnIndex(self._mote.source, self._mote.state.store)
         self._fates = Fates(folder.fates, on_flash.found, on_flash.put)
+        self._held = HeldWatch(self._mote, self._fates)
+        self._seals = SealWatch(self._mote, lambda: self._fates.unsealed_since_s)
         self._note_fates()
         self._saved_s = self._mote.state.now_s
         booted_s = uptime_s()
@@ -406,40 +397,40 @@ class Daemon:
     def _fate(self, reading: str) -> dict[str, Any]:
         if not reading.startswith(f"{self._mote.config.mote}-"):
             return {"state": "unknown"}
-        if self._fates.states.get(reading) == "sealed":
+        try:
+            state, unread = self._fates.state_of(reading), ""
+        except UserError as error:
+            state, unread = None, str(error)
+        if state == "sealed":
             return {"state": "sealed"}
         try:
             if self._own.is_pending(reading):  # even one that an earlier release called expired
-                return _reply_of(self._kind_of_pending(reading), may_be_kept=True)
-            if (state := self._fates.state_of(reading)) != "sealed" and self._own.is_sealed(reading):
-                state = "sealed"
+                return self._reply_of(reading, state if state and state != "expired" else "pending", True)
+            if self._own.is_sealed(reading):
+                return {"state": "sealed"}
             if state:
-                return _reply_of(state, self._may_hide_readings())
+                return self._reply_of(reading, state, self._may_hide_readings())
             # Damage with no error may last, and a sensor that waits for it would not offer the reading again.
             if (self._mote.state.store.chip.unread and self._flash.last_error) or self._awaits_a_block:
                 raise OSError("it may be in a segment that cannot be read")
         except OSError:
-            with suppress(UserError):
-                if state := self._fates.state_of(reading):
-                    return _reply_of(state, may_be_kept=True)
+            if state:
+                return self._reply_of(reading, state, may_be_kept=True)
             failure = self._flash.last_error
             why = f"the flash failed: {failure}" if failure else "it may be in a block that looks damaged"
             return {"error": f"{why}; ask again later"}
-        except UserError as error:
-            return {"error": str(error)}
-        return {"state": "unknown"}
+        return {"error": unread} if unread else {"state": "unknown"}
 
-    def _kind_of_pending(self, reading: str) -> str:
-        """Whether a pending reading is `fetched` (archived by a drone), `held` (stored by a quorum) or just
-        `pending`.
+    def _reply_of(self, reading: str, fate: str, may_be_kept: bool) -> dict[str, Any]:
+        """The reply to a sensor that asks what has become of a reading, whose last known `fate` is given.
 
-        The file of fates is searched only if the list in RAM may have dropped the reading.
+        A reading that a drone has fetched, or that a quorum has held, counts as pending even after the mote
+        has erased it. It is said to be held only while its shares are in the window.
         """
-        source, state = self._mote.source, self._fates.states.get(reading)
-        if not state and len(self._fates.states) >= KEPT and (source.fetched_count or source.held_count):
-            with suppress(UserError):
-                state = self._fates.state_of(reading)
-        return state if state in ("fetched", "held") else "pending"
+        if fate not in ("fetched", "held"):
+            return {"state": fate}
+        marks = {fate: fate == "fetched" or self._held.is_held(reading), "erased": not may_be_kept}
+        return {"state": "pending"} | {word: True for word, is_so in marks.items() if is_so}
 
     def _may_hide_readings(self) -> bool:
         store = self._mote.state.store
@@ -475,6 +466,7 @@ class Daemon:
     def _status(self) -> dict[str, Any]:
         mote = self._mote
         hour = (self._fresh_s() + mote.clock.correction_s) / HOUR_S
+        succeeds(mote.source.held.lapse, tries=1)
         fates = list(self._fates.states.values())
         erased = mote.source.held_count - mote.state.store.readings.held_count
         troubles = [self._radio.trouble, self._flash_trouble(), self._fates.trouble, *self._keys.troubles()]

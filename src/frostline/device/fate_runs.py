@@ -36,11 +36,9 @@ class Run(NamedTuple):
     earliest_s: int
     latest_s: int
 
-    def includes(self, reading: str) -> bool:
-        return any(
-            self.first <= one.first <= self.last and self.earliest_s <= one.earliest_s <= self.latest_s
-            for one in runs_of([(reading, self.state)])
-        )
+    def includes(self, one: "Run") -> bool:
+        """Whether this run has the one reading of the run `one`."""
+        return self.first <= one.first <= self.last and self.earliest_s <= one.earliest_s <= self.latest_s
 
 
 def runs_of(fates: Iterable[tuple[str, str]], known: Iterable[Run] = ()) -> list[Run]:

@@ -6,6 +6,8 @@ which new fates are written, so a disk that fills up still has room for them.
 While the file cannot be read or written, the mote runs on, says so, and keeps the new fates on its flash as
 runs (fate_runs.py). Runs that a restart finds there go into the file as they are, each on a line that begins
 with #.
+
+The file is read once, into an index (fate_index.py), so a question takes no longer as the file grows.
 """
 
 import logging
@@ -13,25 +15,24 @@ import os
 import re
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
+from itertools import chain, islice
 from math import inf
 from pathlib import Path
 from typing import BinaryIO
 from zlib import crc32
 
+from frostline.device.fate_index import STATES, FateIndex
 from frostline.device.fate_runs import RUN_BYTES, Run, pack_runs, parse_runs, runs_of
 from frostline.device.files import OWNER_ONLY, sync_folder
 from frostline.errors import UserError
 from frostline.formats.numbers import NUMBERS, range_in, serial_of
-from frostline.formats.reading import salt_of
+from frostline.formats.reading import salt_of, stamp_s_of
 from frostline.mote.ports import ReadingEvent
+from frostline.mote.store.ranges import Ranges
 
 KEPT = 10_000  # the newest are in RAM too, and the file has room for as many more
-# Each outranks the later ones. Only earlier releases wrote the last.
-_STATES = "sealed", "fetched", "held", "expired"
 _LINE_BYTES_MAX = 41
-_PIECE_BYTES = 1 << 20
-_RUN_LINE = re.compile(rb"\n#([0-9a-f]{%d})([0-9a-f]{6})" % (2 * RUN_BYTES))
-_UNSEALED_LINE = re.compile(rb"\n([0-9a-f-]+) (?:held|fetched)")
+_RUN_LINE = re.compile(rb"#([0-9a-f]{%d})([0-9a-f]{6})" % (2 * RUN_BYTES))
 
 _log = logging.getLogger("frostline.mote")
 
@@ -49,29 +50,34 @@ class Fates:
         self._has_runs_on_flash = bool(on_flash)
         self._put_on_flash = put_on_flash
         self._inherited = self._runs = parse_runs(on_flash)  # that the file lacks: of earlier boots, and all
-        self.states: dict[str, str] = {}
         self.trouble = ""  # why the file and `states` may differ, if they may
         self._path = path
         self._is_read = False
         self._unwritten: dict[str, str] = {}
         self._unwritten_at = inf  # where a write of those began, if it failed
         self._of_erased: list[tuple[range, str]] = []  # the fates of serials whose ids only the file may have
+        self.version = 0  # which changes whenever any fate does
+        self._forget_all()
         self.add(())
+
+    def _forget_all(self) -> None:
+        self.states: dict[str, str] = {}
+        self.unsealed_since_s = inf  # the stamp of the first reading to be held or fetched since the last seal
+        self._index = FateIndex()
+        self._held: set[str] = set()  # the ids whose last known fate that is
+        self._known_runs = list(self._inherited)  # whose ids may be known nowhere
 
     def add(self, notices: Iterable[ReadingEvent]) -> None:
         """Record the fates in these notices.
 
         Any write that has failed is tried again, even with no notices.
         """
-        new = _news(self.states, self._by_id(list(notices)))
-        self.states |= new
+        new = self._take(self._by_id(list(notices)))
         self._unwritten |= new
         is_due = bool(self._unwritten or self._inherited or self.trouble) or not self._is_read
         try:
             if not self._is_read:
-                old = self._read_newest()
-                self._unwritten = _news(old, self._unwritten.items())
-                self.states, self._is_read = old | self._unwritten, True
+                self._read()
             if is_due:
                 inherited = b"".join(_run_line(pack_runs([run])) for run in self._inherited)
                 self._append(inherited + _lines(self._unwritten.items()))
@@ -83,18 +89,62 @@ class Fates:
         else:
             self._inherited = self._runs = []
             self.trouble, self._unwritten = "", {}
-            if len(self.states) >= 2 * KEPT:
-                self.states = dict(list(self.states.items())[-KEPT:])
         if self._runs or self._has_runs_on_flash:
             with suppress(OSError):
                 self._has_runs_on_flash = True
                 self._put_on_flash(pack_runs(self._runs))
                 self._has_runs_on_flash = bool(self._runs)
 
+    def _take(self, fates: Iterable[tuple[str, str]]) -> dict[str, str]:
+        """Take in those of `fates` that are a step further than what is known, and return them."""
+        news: dict[str, str] = {}
+        for reading, state in fates:
+            if _best(state, old := self._index.get(reading)) != old:
+                self._note(reading, state, old)
+                news[reading] = state
+        return news
+
+    def _note(self, reading: str, state: str, old: str | None) -> None:
+        self._index.put(reading, state)
+        self.version += 1
+        self.states[reading] = state
+        if len(self.states) >= 2 * KEPT:
+            self.states = dict(list(self.states.items())[-KEPT:])
+        if old == "held":
+            self._held.discard(reading)
+        if state == "held":
+            self._held.add(reading)
+        if state == "sealed":
+            self.unsealed_since_s = inf
+        elif state != "expired" and not old and self.unsealed_since_s == inf:
+            with suppress(ValueError, IndexError):  # it is no id
+                self.unsealed_since_s = stamp_s_of(reading)
+
+    def _read(self) -> None:
+        """Read the whole file, and put the fates that it lacks after its own."""
+        lines = self._file_lines()
+        first = list(islice(lines, 1))  # so that a file which cannot be opened costs nothing more
+        try:
+            self._forget_all()
+            for line in chain(first, lines):
+                self._known_runs += _run_in(line)
+                reading, _, state = line.decode(errors="replace").partition(" ")
+                if state in STATES and _best(state, old := self._index.get(reading)) != old:  # or it is torn
+                    self._note(reading, state, old)
+            self._is_read = True
+        finally:
+            news = self._take(self._unwritten.items())
+        self._unwritten = news
+
+    def _file_lines(self) -> Iterator[bytes]:
+        with suppress(FileNotFoundError), self._path.open("rb") as file:
+            yield from filter(None, map(bytes.rstrip, file))
+
     def _by_id(self, notices: list[ReadingEvent]) -> list[tuple[str, str]]:
         """Turn the mote's notices into pairs of a reading's id and its fate.
 
-        A notice for a range of serial numbers gives a pair for each held reading in that range.
+        A notice for a range of serial numbers gives a pair for each held reading in that range. A seal may
+        also be of fetched readings, whose ids only the file has.
         """
         fates: list[tuple[str, str]] = [
             (reading, state) for reading, state in notices if not range_in(reading)
@@ -102,66 +152,53 @@ class Fates:
         self._of_erased += [(range_in(reading), state) for reading, state in notices if range_in(reading)]
         if not (told := self._of_erased):
             return fates
-        known, runs = [*self.states, *(reading for reading, _ in fates)], list(self._runs)
+        known = [*self._held, *self._unwritten, *(reading for reading, _ in fates)]
         with suppress(OSError):  # and then the next call tries again
-            for text in self._pieces():
-                known += [one.decode() for one in _UNSEALED_LINE.findall(text)]
-                runs += _runs_in(text)
-            self._of_erased = []
+            for line in self._file_lines() if any(state == "sealed" for _, state in told) else ():
+                known += [line[:-8].decode(errors="replace")] * line.endswith(b" fetched")
+            self._of_erased = [] if self._is_read else told
         for fate in sorted({state for _, state in told}):
-            ranges = [serials for serials, state in told if state == fate]
-            for run in [run for run in runs if run.state in ("held", "fetched")]:
-                parts = [
-                    (max(run.first, one[0] % NUMBERS), min(run.last, one[-1] % NUMBERS)) for one in ranges
-                ]
-                new = [Run(fate, first, last, *run[3:]) for first, last in parts if first <= last]
-                new = [one for one in new if one not in runs]
-                self._inherited, self._runs = self._inherited + new, runs_of([], self._runs + new)
-            fates += [(reading, fate) for reading in known if _is_among(reading, ranges)]
+            serials = Ranges()
+            serials.put_all([(some.start, some.stop) for some, state in told if state == fate])
+            self._split_runs(fate, serials)
+            fates += [(reading, fate) for reading in known if _is_among(reading, serials)]
         return fates
 
-    def _pieces(self) -> Iterator[bytes]:
-        """Yield the file of fates in overlapping pieces, so that each line is whole in one of them."""
-        with suppress(FileNotFoundError), self._path.open("rb") as file:
-            text = b""
-            while piece := file.read(_PIECE_BYTES):
-                text = text[-_LINE_BYTES_MAX:] + piece
-                yield text
+    def _split_runs(self, fate: str, serials: Ranges) -> None:
+        """Give that `fate` to the parts of the unsealed runs that have these `serials`."""
+        numbers = [(start % NUMBERS, (end - 1) % NUMBERS) for start, end in serials.pairs()]
+        for run in [run for run in self._known_runs if run.state in ("held", "fetched")]:
+            parts = [(max(run.first, first), min(run.last, last)) for first, last in numbers]
+            new = [Run(fate, first, last, *run[3:]) for first, last in parts if first <= last]
+            new = [one for one in new if one not in self._known_runs]
+            self._known_runs += new
+            self.version += 1
+            self._inherited, self._runs = self._inherited + new, runs_of([], self._runs + new)
 
     def state_of(self, reading: str) -> str | None:
         """A reading's fate, however old it is, or None.
 
         Raises `UserError` if only an unreadable file could say.
         """
-        state, start = self.states.get(reading), b"\n%s " % reading.encode(errors="replace")
-        if len(start) > _LINE_BYTES_MAX or start.count(b"\n") > 1:  # so it is no id
-            return None
-        runs, failure = list(self._runs), None
-        try:
-            for text in self._pieces() if state != "sealed" else ():
-                state = _best(state, *(one for one in _STATES if start + one.encode() in text))
-                runs += _runs_in(text)
-                if state == "sealed":
-                    break
-        except OSError as error:
-            failure = error
-        found = {state, *(run.state for run in runs if run.includes(reading))}
-        if failure and not any(found):
-            raise UserError(f"{self._path} cannot be read: {failure}") from failure
-        return _best(*found)
+        if not self._is_read:
+            self.add(())
+        state = self._index.get(reading)
+        for own in runs_of([(reading, "")]) if self._known_runs and state != "sealed" else ():
+            state = _best(state, *(run.state for run in self._known_runs if run.includes(own)))
+        if not (state or self._is_read):
+            raise UserError(self.trouble)
+        return state
 
-    def _read_newest(self) -> dict[str, str]:
-        try:
-            with self._path.open("rb") as file:
-                _, tail = _tail_of(file, 3 * KEPT * _LINE_BYTES_MAX)
-        except FileNotFoundError:
-            return {}
-        states: dict[str, str] = {}
-        for line in tail.decode(errors="replace").split("\n")[1:]:
-            reading, _, state = line.partition(" ")
-            if state == _best(state, states.get(reading)):  # or it is torn
-                states[reading] = state
-        return states
+    def held_runs(self) -> list[Run]:
+        """The readings that were held, and are not known to have been sealed or fetched since."""
+        settled, runs = Ranges(), runs_of((reading, "held") for reading in self._held)
+        settled.put_all([(run.first, run.last + 1) for run in self._known_runs if run.state != "held"])
+        for run in self._known_runs:
+            rest = Ranges()
+            rest.put_all([(run.first, run.last + 1)] * (run.state == "held"))
+            rest.put_all(settled.pairs(), False)
+            runs += [run._replace(first=start, last=end - 1) for start, end in rest.pairs()]
+        return runs
 
     def _append(self, lines: bytes) -> None:
         room_bytes = KEPT * _LINE_BYTES_MAX
@@ -184,30 +221,21 @@ def _tail_of(file: BinaryIO, most_bytes: int) -> tuple[int, bytes]:
     return file.seek(max(file.seek(0, os.SEEK_END) - most_bytes, 0)), file.read()
 
 
-def _news(known: dict[str, str], fates: Iterable[tuple[str, str]]) -> dict[str, str]:
-    """Those of `fates` that are a step further than what is `known` of the same readings."""
-    news: dict[str, str] = {}
-    for reading, state in fates:
-        if _best(state, old := news.get(reading) or known.get(reading)) != old:
-            news[reading] = state
-    return news
-
-
 def _best(*states: str | None) -> str | None:
-    return next((one for one in _STATES if one in states), None)
+    return next((one for one in STATES if one in states), None)
 
 
-def _is_among(reading: str, serials: list[range]) -> bool:
+def _is_among(reading: str, serials: Ranges) -> bool:
     with suppress(ValueError):  # it is no id
-        serial = serial_of(salt_of(reading))
-        return any(serial in one for one in serials)
+        return serials.has(serial_of(salt_of(reading)))
     return False
 
 
-def _runs_in(text: bytes) -> Iterator[Run]:
-    for line in _RUN_LINE.finditer(text):
-        packed = bytes.fromhex(line[1].decode())
-        yield from parse_runs(packed) if _run_line(packed) == line[0] else ()
+def _run_in(line: bytes) -> list[Run]:
+    """The run on this line of the file, if it has one and is sound."""
+    found = _RUN_LINE.fullmatch(line)
+    packed = bytes.fromhex(found[1].decode()) if found else b""
+    return parse_runs(packed) if found and _run_line(packed)[1:] == line else []
 
 
 def _run_line(packed: bytes) -> bytes:

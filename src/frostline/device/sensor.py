@@ -21,6 +21,7 @@ from frostline.device.folder import MoteFolder
 from frostline.errors import UserError
 
 # A reading is "unknown" if this mote never took it, or has lost its flash or its file of fates since.
+# So is an erased reading whose shares have left the window, until a drone says that it has fetched it.
 Fate = Literal["pending", "sealed", "fetched", "expired", "unknown"]
 
 _REPLY_WITHIN_S = 60.0
@@ -77,11 +78,9 @@ class Sensor:
         The fate is `fetched` if a drone has archived the reading, and a full mote has erased it unsealed.
         """
         reply = self._ask({"do": "fate", "reading": reading}, timeout_s)
-        return (
-            "fetched"
-            if reply["state"] == "pending" and reply.get("erased") and reply.get("fetched")
-            else cast(Fate, reply["state"])
-        )
+        if reply.get("erased") and not reply.get("held"):
+            return "fetched" if reply.get("fetched") else "unknown"
+        return cast(Fate, reply["state"])
 
     def wait(self, reading: str, timeout_s: float = inf) -> Fate:
         """Wait until the reading is no longer pending, or for `timeout_s` real seconds, and

@@ -35,6 +35,7 @@ from frostline.formats.share import parse_share, row_place
 SHARE, OUTCOME, VISIT, SECTION = range(4)  # the last is only in an outline
 COPY, LATE_VOTE, RECEIPT, BOUND = range(4, 8)
 FATES_MARK = BOUND | 0x08  # the first byte of a daemon's private record (device/flash_fates.py)
+DATE_MARK = BOUND | 0x10  # that of the date of some receipts (mote/store/receipt_dates.py)
 KIND_BITS = 0x07
 AWAITS_LATE_VOTE = 0x08  # the page's round had a list, so the share is only a part of the mote's vote
 OPENS_SHARE = (

@@ -32,6 +32,7 @@ from frostline.mote.state import OwnReading, State
 from frostline.mote.store import registers
 from frostline.mote.store.held import HeldReadings
 from frostline.mote.store.readings import READING_FOOTPRINT, age_s, is_urgent_in, reading_in
+from frostline.mote.store.receipt_dates import ReceiptDates
 from frostline.mote.store.room import READING_SEGMENTS_MIN
 from frostline.mote.store.spreading import Spreading
 from frostline.mote.store.store import NoRoom
@@ -57,7 +58,10 @@ class Source:
 
     def __init__(self, config: MoteConfig, state: State, rng: Random, telemetry: Telemetry) -> None:
         self.notices: list[ReadingEvent] = []
-        self.held = HeldReadings(state.store, state.pages, self._mark, self._tell_of_erased, self._is_true)
+        dates = ReceiptDates(state.store, state.pages, state.clock, state.down_s)
+        self.held = HeldReadings(
+            state.store, state.pages, dates, self._mark, self._tell_of_erased, self._is_true
+        )
         self.first_number = self.next_number = self._draw_number(rng)
         self.stamps = Stamper(state.clock, config.window_s)
         self.resize(config)
@@ -67,6 +71,7 @@ class Source:
         self._clock = state.clock
         self._rng = rng
         self._telemetry = telemetry
+        self._has_spent_number = False  # on a reading that it refused, and may have kept
         self._has_refused = False  # since the last reading
         self._unspent = 0  # refusals. Each leaves room for an old reading, or a full source would stay so
         self._refusals = Refusals(state, telemetry)
@@ -127,6 +132,18 @@ class Source:
         return max(self.held.count, self._readings.held_count)
 
     @property
+    def erased_count(self) -> int:
+        """The number of erased readings that are held and may yet seal, whether or not the drone has them."""
+        return self.held_count - self._readings.held_count + self.held.fetched_count
+
+    @property
+    def has_erased(self) -> bool:
+        """Whether the drone should ask which unsealed readings were erased. It should if that is unknown."""
+        with suppress(OSError):
+            return bool(self.erased_count or self.held.erased_of_host())
+        return True
+
+    @property
     def refusals(self) -> list[tuple[int, int, int]]:
         return self._refusals.told()
 
@@ -148,7 +165,7 @@ class Source:
     def _accept(self, payload: bytes, ago_s: float, is_urgent: bool) -> str:
         if len(payload) != PAYLOAD_BYTES:
             raise Refused(f"a reading is {PAYLOAD_BYTES} bytes, not {len(payload)}")
-        if not (self._state.works() and succeeds(self._readings.stream.settle, tries=1)):
+        if not (self._state.works() and succeeds(self._prepare, tries=1)):
             raise Refused("the flash failed, and does not work yet")
         self.seal()  # a flag that failed to sync would let its reading make way untold
         clock = self._clock
@@ -166,7 +183,8 @@ class Source:
         except OSError as error:
             if succeeds(self._readings.stream.settle, tries=1):
                 raise Refused(f"the flash failed: {error}") from error
-            self.stamps.count(salt)  # its number stays free, since this boot takes no more until it is struck
+            self.stamps.count(salt)
+            self._has_spent_number = True
             doubt = f"it may have kept the reading even so, as {reading_id(raw)}"
             raise Refused(f"the flash failed: {error}; {doubt}") from error
         self.next_number += 1
@@ -175,6 +193,19 @@ class Source:
         self._note_counted(self._refusals.note_taken(payload))
         self._has_refused = False
         return reading_id(raw)
+
+    def _prepare(self) -> None:
+        """Do what must come before the next reading is written. May raise `OSError`.
+
+        The sensor may have been given the id of a reading that is now struck out. Another with its number
+        would lend it a fate, and to skip the number would show a loss. So the numbers begin anew.
+        """
+        self._readings.stream.settle()
+        self.held.lapse()
+        if self._has_spent_number:
+            self.first_number = self.next_number = self._draw_number(self._rng)
+            self._has_spent_number = False
+            self.stamps.end_run()
 
     def crowds_pages(self) -> bool:
         """Whether a long overload has filled the flash, so that pending readings leave too little room for

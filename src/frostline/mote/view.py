@@ -10,7 +10,7 @@ from contextlib import suppress
 from math import ceil
 
 from frostline.formats import numbers, page_log, visit
-from frostline.formats.erased import pack_listing, parse_spans
+from frostline.formats.erased import UNREAD, pack_listing, parse_spans
 from frostline.formats.frames import RosterPart
 from frostline.formats.health import Link, Vitals, pack_health
 from frostline.formats.limits import BLOCK_BYTES, FORMAT
@@ -169,7 +169,7 @@ class MoteView:
         run_salt, run_readings, run_stamp_s = source.stamps.run_at(self._opened)
         return FreshnessReport(
             roster_version=self._roster.version,
-            pending=source.pending_count,
+            pending=source.pending_count + source.erased_count,
             visited_s=self._visited_s,
             run_salt=run_salt,
             run_readings=run_readings,
@@ -183,7 +183,7 @@ class MoteView:
             + visit.HAS_STEPPED * self._had_stepped
             + visit.WAS_OVERLOADED * state.was_overloaded(state.store.room.kept_s)
             + visit.IS_RESIZED * bool(state.store.registers.get(SIZING))
-            + visit.HAS_ERASED * (source.held_count > state.store.readings.held_count)
+            + visit.HAS_ERASED * source.has_erased
             + HAS_REFUSED * bool(source.refusals)
             + IS_SET_IN_RAM * (state.saved_correction_s != state.clock.correction_s),
             next_salt=numbers.salt_of(source.next_number, False),
@@ -244,9 +244,10 @@ class MoteView:
                 self._doubts_notice = self.may_have_withheld() or not self._was_told_time
 
     def erased(self, start: int) -> bytes:
+        """A listing of the erased readings. If the flash fails, it says that they could not be read."""
         with suppress(OSError):
             return pack_listing(*self._source.held.erased(start))
-        return pack_listing(0, [])
+        return pack_listing(UNREAD, [])
 
     def take_erased(self, notice: visit.ErasedNotice) -> None:
         with suppress(OSError):

@@ -15,11 +15,13 @@ from contextlib import suppress
 from itertools import islice
 
 from frostline.formats import numbers
+from frostline.formats.erased import OF_HOST
 from frostline.formats.limits import BLOCK_BYTES
 from frostline.formats.reading import reading_id
 from frostline.mote.store.pages import Pages
 from frostline.mote.store.ranges import Ranges
 from frostline.mote.store.readings import reading_in, serial_in
+from frostline.mote.store.receipt_dates import ReceiptDates
 from frostline.mote.store.receipts import FETCHED, PAIRS_MAX, SEALED, Receipt, first_receipt, receipts_in
 from frostline.mote.store.registers import RECEIPTS
 from frostline.mote.store.store import NoRoom, Store
@@ -41,6 +43,7 @@ class HeldReadings:
         self,
         store: Store,
         pages: Pages,
+        dates: ReceiptDates,
         mark: Callable[[list[int]], None],
         tell: Callable[[int, int, bool], None],
         is_true: Callable[[Entry], bool],
@@ -48,6 +51,11 @@ class HeldReadings:
         self.count = (
             0  # of the held readings, erased ones too, but for those that the drone has since fetched
         )
+        self.fetched_count = 0  # of the erased ones that the drone has fetched, and a list may yet seal
+        self.version = 0  # which changes whenever `serials` may have, but for an erasure of pages
+        # A host with a disk remembers erased readings for longer than the receipts last.
+        self.erased_of_host: Callable[[], list[tuple[bytes, int, int]]] = list
+        self._dates = dates
         self._store = store
         self._pages = pages
         self._readings = store.readings
@@ -77,6 +85,26 @@ class HeldReadings:
         if table.edges:
             yield table
 
+    def serials(self) -> Ranges:
+        """The serials in all the receipts. Only a host with RAM to spare may ask."""
+        table = Ranges()
+        for receipt in self._receipts():
+            table.put_all(receipt.pairs if receipt.name else [])
+        return table
+
+    def lapse(self) -> None:
+        """Forget the receipts whose pages have left the window. Call this before a reading may be erased."""
+        if self._start >= 0 and (start := self._dates.lasting_from(self._start)) != self._start:
+            if self._has_untold_seals or self._has_unmarked_seals:
+                self._finish_seals()
+            try:
+                self._store.registers.put(RECEIPTS, start.to_bytes(POSITION_BYTES, "big"))
+            except OSError:
+                self._dates.look_again()
+                raise
+            self._start, self._is_stale, self.version = start, True, self.version + 1
+            self.refresh()
+
     def are_free(self, first: int) -> bool:
         """Whether this boot may number its readings from `first` on, without reusing a pending or held
         reading's number.
@@ -105,6 +133,10 @@ class HeldReadings:
                 new += not readings.held.has(one.position)
                 ids.append(reading_id(reading_in(one.record)))
         if ids:
+            self.lapse()
+            self._dates.write()
+            self._dates.note_receipt()
+            self.version += 1
             self._write(name, fits, table, now_s)
             self.count += min(new, table.size())  # a move that was cut short leaves two of some
             readings.note_held(table, min(positions) - BLOCK_BYTES)
@@ -117,8 +149,9 @@ class HeldReadings:
 
     def _write(self, name: bytes, fits: int, table: Ranges, now_s: int) -> None:
         pages, pairs = self._pages, table.pairs()
-        if not self._store.registers.get(RECEIPTS):
-            start = self._store.pages.end if self._start < 0 else self._start
+        end = self._store.pages.end
+        if not self._store.registers.get(RECEIPTS) or self._start > end:
+            start = end if self._start < 0 else min(self._start, end)
             self._store.registers.put(RECEIPTS, start.to_bytes(POSITION_BYTES, "big"))
             self._start = start
         for at in range(0, len(pairs), PAIRS_MAX):
@@ -198,13 +231,21 @@ class HeldReadings:
     # The drone's word
 
     def erased(self, start: int) -> tuple[int, list[tuple[bytes, int, int]]]:
+        """One listing of the erased readings (formats/erased.py): first the receipts', then the host's."""
+        if start < OF_HOST:
+            following, spans = self._erased_in_receipts(start)
+            return following or OF_HOST * bool(self.erased_of_host()), spans
+        rest = self.erased_of_host()[start - OF_HOST :]
+        return (start + _LISTED_MAX) * (len(rest) > _LISTED_MAX), rest[:_LISTED_MAX]
+
+    def _erased_in_receipts(self, start: int) -> tuple[int, list[tuple[bytes, int, int]]]:
         """List some of the held readings that were erased, and are neither sealed nor known to be in the
         archive.
 
         It reads the receipts from position `start` on. Returns the start for the next call, or 0 at the end,
         and the readings as ranges of serials, each with its page's name.
         """
-        receipts = receipts_in(self._store.pages, max(self._open_from, start))
+        receipts = receipts_in(self._store.pages, max(self._open_from, self._start, start))
         found = list(islice((one for one in receipts if one.is_open and one.position >= start), _LISTED_MAX))
         others = Ranges()
         others.put(0, 2 * numbers.NUMBERS)
@@ -247,7 +288,7 @@ class HeldReadings:
         readings.forget_held()
         for sealed in self._settled(SEALED):
             readings.note_held(sealed, 0)  # they must not go again while they wait for their marks
-        self.count, self._open_from, fetched = 0, -1, Ranges()
+        self.count, self.fetched_count, self._open_from, fetched = 0, 0, -1, Ranges()
         for some in self._settled(FETCHED):
             fetched.put_all(some.pairs())
             fetched.trim()
@@ -259,7 +300,9 @@ class HeldReadings:
                 self._open_from = receipt.position
             elif not rest.edges and len(done) < _AT_ONCE:
                 done.append(receipt.position)
+            unsealed = rest.size()
             rest.put_all(fetched.pairs(), False)
+            self.fetched_count += unsealed - rest.size()
             table.put_all(rest.pairs())
             if table.is_full():
                 self._count(table)
@@ -279,22 +322,31 @@ class HeldReadings:
         """
         store = self._store
         if self._has_untold_seals or self._has_unmarked_seals:
-            self._has_unmarked_seals = False
-            for table in self._settled(SEALED):
-                self._mark_some(table)
-                if self._has_untold_seals:
-                    self._tell_of(table)
-            for table in self._settled(FETCHED) if self._has_untold_seals else ():
-                self._tell_of(table, FETCHED)
-            self._has_untold_seals = False
+            self._finish_seals()
         elif self._start >= 0 > self._open_from and not (self._is_stale or store.chip.is_damaged):
             store.registers.put(RECEIPTS, b"")
             self._start = -1
+            self._dates.forget()
+        self.lapse()
+        with suppress(NoRoom):
+            self._dates.write()
         segments = store.pages.segments
         self._is_stale |= bool(segments) and 0 <= self._open_from < store.pages.start_of(segments[0])
         self.refresh()
+
+    def _finish_seals(self) -> None:
+        self._has_unmarked_seals = False
+        for table in self._settled(SEALED):
+            self._mark_some(table)
+            if self._has_untold_seals:
+                self._tell_of(table)
+        for table in self._settled(FETCHED) if self._has_untold_seals else ():
+            self._tell_of(table, FETCHED)
+        self._has_untold_seals = False
 
     def look_again(self) -> None:
         """Try again to read the receipts and readings that seemed damaged. Call this now and then."""
         if self._start >= 0 and self._store.chip.is_damaged:
             self._is_stale = self._has_untold_seals = True
+            self._dates.look_again()
+            self.version += 1

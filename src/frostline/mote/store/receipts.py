@@ -1,8 +1,8 @@
 """A source's *receipts*: records of which of its readings are in which held page (journal/held-readings.md).
 
-A page is *held* if a quorum has stored it but it has not sealed. Receipts lie in the log of pages, so they
-last as long as the pages do. They name readings by their serial numbers (formats/numbers.py), and so outlast
-the readings too. A record is a byte of marks, and then:
+A page is *held* if a quorum has stored it but it has not sealed. Receipts lie in the log of pages, and
+count until the page leaves the window (receipt_dates.py). They name readings by their serial numbers
+(formats/numbers.py), and so outlast the readings. A record is a byte of marks, and then:
 
 - the page's name, which is left out if that is the page of the last share;
 - `fits`, a number that the round keeps with the page, which is left out if the last receipt has the same;
@@ -83,7 +83,7 @@ def first_receipt(saved: Registers) -> int:
 
 
 def receipts_in(pages: Stream, start: int) -> Iterator[Receipt]:
-    """Yield the receipts from the block at position `start` on, oldest first, or none if that is -1."""
+    """Yield the receipts from position `start` on, oldest first, or none if that is -1."""
     last, last_named, block = None, b"", -1
     for one in pages.entries(start - start % BLOCK_BYTES, skips_unread=True) if start >= 0 else ():
         if one.before or one.position // BLOCK_BYTES != block:
@@ -93,7 +93,8 @@ def receipts_in(pages: Stream, start: int) -> Iterator[Receipt]:
             last_named = name_in(one.record)
         elif kind == RECEIPT and (last := _parse(one.record, last_named, last)):
             last.position, last.is_open = one.position, last.is_open and not one.is_flagged
-            yield last
+            if one.position >= start:
+                yield last
 
 
 def proof_for(entries: Iterator[Entry], pages: Stream, saved: Registers) -> Callable[[Entry], bool]:

@@ -73,10 +73,10 @@ def _inverted(link: bytes) -> bytes:
 def _ends_as_a_failed_write(data: bytes) -> bool:
     """Whether `data` ends with the traces that a failed write leaves.
 
-    Those are a blank gap of just the right size, or a blank flag and then zeros.
+    Those are a blank gap of just the right size, or a flag that is blank or was probed, and then zeros.
     """
     if data.endswith(_STRUCK):
-        return data.rstrip(b"\0").endswith(b"\xff")
+        return data.rstrip(b"\0")[-1:] in (b"\xff", entry.FLAG_PROBED)
     return data.endswith(_GAP) and not data.endswith(b"\xff" + _GAP)
 
 
