@@ -62,7 +62,9 @@ class Fates:
 
     def _forget_all(self) -> None:
         self.states: dict[str, str] = {}
-        self.unsealed_since_s = inf  # the stamp of the first reading to be held or fetched since the last seal
+        self.unsealed_since_s = (
+            inf  # the stamp of the first reading to be held or fetched since the last seal
+        )
         self._index = FateIndex()
         self._held: set[str] = set()  # the ids whose last known fate that is
         self._known_runs = list(self._inherited)  # whose ids may be known nowhere

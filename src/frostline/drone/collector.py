@@ -59,7 +59,14 @@ from frostline.formats.own_index import NUMBERS_MAX
 from frostline.formats.page_log import BEFORE_BITS, COPIES, FLAGGED, HEADS, READINGS, WHOLE
 from frostline.formats.reading import TICK_S, describe_reading, is_authentic, raw_of, salt_of, source_of
 from frostline.formats.survey import HOUR_S, Survey
-from frostline.formats.visit import DOUBTS_NOTICE, HAS_COPIES, IS_FIRST_BOOT, ArchivedNotice, LogRequest
+from frostline.formats.visit import (
+    DOUBTS_NOTICE,
+    HAS_COPIES,
+    HAS_ERASED,
+    IS_FIRST_BOOT,
+    ArchivedNotice,
+    LogRequest,
+)
 
 _JUDGED_AGAIN_AFTER = 1 / 16  # of the motes heard: so many more, since a judgement reads every index
 _ROUND_ENDS_WITHIN_S = 3 * HOUR_S  # a round that began longer before the take-off had sealed by then
@@ -312,10 +319,12 @@ class Collector:
         """Whether some of the mote's older readings have sealed without the archive knowing.
 
         That shows if the mote, apart from its `new` readings, has fewer pending than the archive has for it.
+        Its count of pending readings includes erased ones, and then proves nothing.
         """
         flights = self._archive.pending_or_since(client.mote, inf).flight
         has_waited = any(flight < self._flight - 1 for flight in flights)  # so no page of the last one told
-        return has_waited and client.freshness.pending - new < len(flights)
+        has_erased = bool(client.freshness.marks & HAS_ERASED)
+        return has_waited and (has_erased or client.freshness.pending - new < len(flights))
 
     def _own_in_archive(self, mote: int) -> dict[bytes, tuple[bool, bytes]]:
         """The archive's copies of the readings that the mote may list, by short id: whether each sealed, and
