@@ -1,5 +1,6 @@
 """What a sensor is told of its reading is true, whatever the clock, the flash and the disk have done."""
 
+import re
 import resource
 
 import pytest
@@ -217,7 +218,50 @@ def test_a_run_gives_its_fate_to_no_other_reading(tmp_path):
         path.read_bytes().rstrip(),
     )
     assert {one: fates.Fates(path).state_of(one) for one in right} == right
-    mended = fates.Fates(path)
     for bit in range(8 * len(sound)):
         path.write_bytes((int.from_bytes(sound) ^ 1 << bit).to_bytes(len(sound)))
+        mended = fates.Fates(path)
         assert all(mended.state_of(one) in (state, None) for one, state in right.items())
+
+
+def refused_in_doubt(board, monkeypatch):
+    """The id of a reading whose write fails, and cannot be struck out at once."""
+    board.offer()  # so that no other write is due first
+    with monkeypatch.context() as broken:
+        broken.setattr("os.fdatasync", fail)
+        return re.search(r"even so, as ([0-9a-f-]+)", board.submit()["refused"])[1]
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_reading_that_was_struck_out_never_gets_the_fate_of_another(board, monkeypatch, restarts):
+    monkeypatch.setattr(fates.Fates, "_append", fail)
+    struck = refused_in_doubt(board, monkeypatch)
+    board.wait(300)
+    later = [board.offer() for _ in range(2)]
+    if restarts:
+        board.restart()
+    board.seal()
+    for _ in range(2):
+        assert [*map(board.fate, [struck, *later])] == ["unknown", "sealed", "sealed"]
+        board.restart()
+
+
+def test_writes_that_were_struck_out_cost_no_segment(board, monkeypatch):
+    for _ in range(3):
+        refused_in_doubt(board, monkeypatch)
+        board.wait(300)
+        board.first_reading()
+    for _ in range(3):
+        board.restart()
+        assert not board.mote.state.store.bad_segments()
+
+
+def test_a_question_does_not_read_the_file_and_a_repeated_notice_does_not_lengthen_it(board, monkeypatch):
+    monkeypatch.setattr(fates, "KEPT", 10)
+    readings = [board.offer() for _ in range(100)]
+    board.fetch()
+    written = board.folder.fates.read_bytes().split()
+    board.restart()
+    monkeypatch.setattr(fates.Fates, "_file_lines", fail)
+    assert set(map(board.fate, readings)) == {"fetched"}
+    assert board.folder.fates.read_bytes().split() == written

@@ -89,3 +89,24 @@ def test_the_command_marks_a_reading_or_each_row_only_if_it_is_told_to(board, mo
     frostline("sensor", "submit", path.parent, *given, *urgent)
     marks = [one.is_urgent for one in board.mote.source.choose(True, 1.0)[0]]
     assert marks == [bool(urgent)] * (1 if what == "text" else 3)
+
+
+@pytest.mark.parametrize("how", ["runs", "restarts", "is down", "is paused"])
+def test_a_source_that_is_cut_off_keeps_its_readings_once_their_shares_have_left_the_window(
+    board, monkeypatch, how
+):
+    erased, _ = held_and_erased(board)
+    board.restart()  # which finds the free segments again
+    kept = board.first_reading()
+    board.mote.source.note_held(b"3456789", board.mote.source.choose(True, 1.0, True)[0], 4)
+    for hours, is_held in (board.mote.config.window_s // HOUR_S - 1, True), (3, False):
+        (board.wait if how in ("runs", "restarts") else board.pause)(hours * HOUR_S)
+        if how in ("restarts", "is down"):
+            board.restart()
+        assert [fate(board, one).get("held", False) for one in (erased, kept)] == [is_held] * 2
+    assert board.ask(do="status")["held"] == 0
+    board.fate_for_room(kept)
+    assert fate(board, kept) == {"state": "pending"}
+    assert fate(board, erased) == {"state": "pending", "erased": True}
+    monkeypatch.setattr(Sensor, "_ask", lambda _, request, _s: board.ask(**request))
+    assert Sensor(board.folder.path).wait(erased) == "unknown"

@@ -6,8 +6,7 @@ from frostline.formats.frames import Hello, pack_frame
 from frostline.formats.survey import HOUR_S
 from tests.support.bench import Bench, wait_until
 from tests.support.commands import frostline
-from tests.support.known import known_bug, promised
-from tests.support.mote_host import blank
+from tests.support.mote_host import SEGMENT_READINGS, blank
 from tests.support.stored import pending_on
 
 
@@ -31,7 +30,6 @@ def test_a_long_wait_is_a_trouble_until_a_reading_seals_and_a_restart_does_not_h
     assert not is_stalled(board)
 
 
-@known_bug("M60")
 @pytest.mark.parametrize("restarts", [False, True], ids=["paused", "down"])
 def test_nor_does_an_hour_in_which_the_daemon_did_not_run(board, restarts):
     board.offer()
@@ -40,8 +38,34 @@ def test_nor_does_an_hour_in_which_the_daemon_did_not_run(board, restarts):
     if restarts:
         board.restart()
     board.wait(1.2 * HOUR_S)
-    with promised():
-        assert is_stalled(board)
+    assert is_stalled(board)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_fetched", [False, True])
+def test_nor_does_the_erasure_of_the_readings_that_have_waited(board, is_fetched):
+    """The flash has only readings of the last two hours."""
+    for hour in range(4):
+        board.first_reading()
+        board.mote.source.note_held(b"123456%d" % hour, board.mote.source.choose(True, 1.0, True)[0], 4)
+        board.mote.state.store.readings.stream.close_segment()
+        board.wait(HOUR_S - 300)
+        while hour == 2 and board.mote.source.pending_count > SEGMENT_READINGS + 1:
+            assert board.mote.state.store.erasure.drop_held(board.mote.state.now_s)
+        assert is_stalled(board) == (hour == 3)
+    if is_fetched:
+        spans = [one[1:] for one in board.mote.source.held.erased(0)[1]]
+        board.mote.source.held.note_fetched(spans, board.mote.state.now_s)
+        board.wait(1)
+    board.restart()
+    assert is_stalled(board) and board.mote._view.freshness().pending == 4 * (SEGMENT_READINGS + 1)
+
+
+def test_a_clock_that_a_visit_has_set_forward_makes_no_reading_late(board):
+    board.offer()
+    board.visit(board.mote.clock.wall_s + 30 * HOUR_S)
+    board.wait(HOUR_S)
+    assert not is_stalled(board)
 
 
 def test_nor_do_the_old_seals_that_a_restart_tells_again(board):

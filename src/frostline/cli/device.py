@@ -84,7 +84,8 @@ def provision(
     if add:
         click.echo(
             f"New motes: {', '.join(map(str, made.motes))}. Give the drone the new {path.name}."
-            " They join the roster at the first roll call that they answer."
+            " They join the roster at the first roll call that they answer. If the mesh key has been"
+            " changed, they are cut off until a flight gives them the new one."
         )
     if add and (skipped := id_ranges(range(survey.motes, min(made.motes)))):
         click.echo(

@@ -18,17 +18,16 @@ from frostline.device.clock_lead import ClockLead
 from frostline.device.clock_setting import ClockSetting
 from frostline.device.coprocessor.line import Line, line_opener
 from frostline.device.coprocessor.port import CoprocessorPort
+from frostline.device.fate_answers import FateAnswers
 from frostline.device.fates import KEPT, Fates
 from frostline.device.files import open_locked
 from frostline.device.first_image import begin_life, prepare_flash
 from frostline.device.flash import DeviceFlash, open_flash
 from frostline.device.flash_fates import FlashFates
 from frostline.device.folder import MoteFolder
-from frostline.device.held_watch import HeldWatch
 from frostline.device.host import HardwareClock, Host
 from frostline.device.key_watch import KeyWatch
 from frostline.device.outage import OutageWatch
-from frostline.device.own_index import OwnIndex
 from frostline.device.radio import DRONE, Radio, eui64_of, radio_opener
 from frostline.device.radio_port import RadioPort
 from frostline.device.seal_watch import SealWatch
@@ -53,7 +52,7 @@ from frostline.mote.mote import Mote
 from frostline.mote.ports import ReadingEvent, Refused
 from frostline.mote.retry import succeeds
 from frostline.mote.store.chip import SEGMENTS
-from frostline.mote.time.clock import LAST_S
+from frostline.mote.time.clock import GAP_S, LAST_S
 
 if TYPE_CHECKING:
     from frostline.gateway.service import GatewayOptions, GatewayService
@@ -185,9 +184,8 @@ class Daemon:
         self._host: Host[Mote] = Host(_factory_for(gateway), config, settings.protocol, flash, self._clock)
         self._mote = self._host.mote
         on_flash = FlashFates(self._mote.state)
-        self._own = OwnIndex(self._mote.source, self._mote.state.store)
         self._fates = Fates(folder.fates, on_flash.found, on_flash.put)
-        self._held = HeldWatch(self._mote, self._fates)
+        self._answers = FateAnswers(self._mote, self._fates)
         self._seals = SealWatch(self._mote, lambda: self._fates.unsealed_since_s)
         self._note_fates()
         self._saved_s = self._mote.state.now_s
@@ -211,7 +209,9 @@ class Daemon:
         self._setting.note()
         binding.attach(self._mote.state)
         self._mote.attach_board(self._binding.answer_drone)
-        self._keys = KeyWatch(self._mote.radio.neighbours.table, sleeps)
+        self._keys = KeyWatch(
+            self._mote.radio.neighbours.table, sleeps, lambda: 0 < self._mote.source.company < config.quorum
+        )
         self._standstill = None if sleeps else Standstill(settings.clock)
         if coprocessor:
             coprocessor.attach(self._host, self._take_frame, self._setting.note)
@@ -269,6 +269,8 @@ class Daemon:
     def notify(self, notices: list[ReadingEvent]) -> None:
         self._fates.add(notices)
         self._seals.note(notices)
+        if any(notice.state == "sealed" for notice in notices):
+            self._keys.note_seal()
 
     def report(self, events: deque[MoteEvent]) -> None:
         for event in events:
@@ -357,10 +359,17 @@ class Daemon:
                 will_retry = request.get("will_retry") is True
                 return self._submit(digits, request.get("uptime_s"), will_retry, is_urgent)
             case {"do": "fate", "reading": str(reading)}:
-                return self._fate(reading)
+                self._catch_up()
+                return self._answers.reply(reading, self._flash.last_error, self._awaits_a_block)
             case {"do": "status"}:
+                self._catch_up()
                 return self._status()
         return {"error": "the requests are submit with a payload, fate with a reading, and status"}
+
+    def _catch_up(self) -> None:
+        """After a long pause, let the mote read its clock, since a waiting request comes before any timer."""
+        if (clock_s := self._clock.now_s()) > self._mote.wake_at_s + GAP_S:
+            self._mote.handle_timer(clock_s)
 
     def _submit(
         self, digits: str, told_uptime_s: object, will_retry: bool, is_urgent: bool
@@ -393,48 +402,6 @@ class Daemon:
         except Refused as refusal:
             cause = self._flash.last_error if self._mote.is_flash_failing else ""
             return {"refused": f"{refusal}: {cause}" if cause else str(refusal)}
-
-    def _fate(self, reading: str) -> dict[str, Any]:
-        if not reading.startswith(f"{self._mote.config.mote}-"):
-            return {"state": "unknown"}
-        try:
-            state, unread = self._fates.state_of(reading), ""
-        except UserError as error:
-            state, unread = None, str(error)
-        if state == "sealed":
-            return {"state": "sealed"}
-        try:
-            if self._own.is_pending(reading):  # even one that an earlier release called expired
-                return self._reply_of(reading, state if state and state != "expired" else "pending", True)
-            if self._own.is_sealed(reading):
-                return {"state": "sealed"}
-            if state:
-                return self._reply_of(reading, state, self._may_hide_readings())
-            # Damage with no error may last, and a sensor that waits for it would not offer the reading again.
-            if (self._mote.state.store.chip.unread and self._flash.last_error) or self._awaits_a_block:
-                raise OSError("it may be in a segment that cannot be read")
-        except OSError:
-            if state:
-                return self._reply_of(reading, state, may_be_kept=True)
-            failure = self._flash.last_error
-            why = f"the flash failed: {failure}" if failure else "it may be in a block that looks damaged"
-            return {"error": f"{why}; ask again later"}
-        return {"error": unread} if unread else {"state": "unknown"}
-
-    def _reply_of(self, reading: str, fate: str, may_be_kept: bool) -> dict[str, Any]:
-        """The reply to a sensor that asks what has become of a reading, whose last known `fate` is given.
-
-        A reading that a drone has fetched, or that a quorum has held, counts as pending even after the mote
-        has erased it. It is said to be held only while its shares are in the window.
-        """
-        if fate not in ("fetched", "held"):
-            return {"state": fate}
-        marks = {fate: fate == "fetched" or self._held.is_held(reading), "erased": not may_be_kept}
-        return {"state": "pending"} | {word: True for word, is_so in marks.items() if is_so}
-
-    def _may_hide_readings(self) -> bool:
-        store = self._mote.state.store
-        return bool(store.chip.unread or store.readings.with_holes()) or self._awaits_a_block
 
     def _store_troubles(self) -> Iterator[str]:
         state = self._mote.state

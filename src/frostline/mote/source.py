@@ -71,6 +71,7 @@ class Source:
         self._clock = state.clock
         self._rng = rng
         self._telemetry = telemetry
+        self.company = 0  # the motes that the last round expected, if it could not seal
         self._has_spent_number = False  # on a reading that it refused, and may have kept
         self._has_refused = False  # since the last reading
         self._unspent = 0  # refusals. Each leaves room for an old reading, or a full source would stay so
@@ -292,6 +293,7 @@ class Source:
         those that would only be stored again. If one kind has too many, its oldest and its newest are chosen,
         so that the round can fill a page from either end.
         """
+        self.company *= not can_seal
         now_s = int(self._clock.monotonic_s)
         kinds: list[list[OwnReading]] = [[], [], []]
         count = young = 0
@@ -448,6 +450,7 @@ class Source:
         self._is_long_overloaded = self._heavy_turns == _HEAVY_TURNS and (is_overloaded or self._is_flooded)
 
     def expect_company(self, motes: int) -> None:
+        self.company = motes
         self._spreading.expect(motes)
 
     def note_census(self, census: Census, stripe: int) -> None:
