@@ -1,6 +1,6 @@
 # What evidence may free what
 
-The rule of format 10 comes first. The sections from [the problem](#the-problem) on are of format 9, whose witnesses it narrows.
+The rule of format 10 comes first. [A later page](unfetched-pages.md) adds two rules for a load over k. The sections from [the problem](#the-problem) on are of format 9, whose witnesses it narrows.
 
 ## No clock frees anything
 Format 9 let the uptime stand beside the mote's clock. Both count one crystal, so fast daemons erased sealed shares (M33), and a fast board expired readings early (M15). The promises then changed: nothing expires.

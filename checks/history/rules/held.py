@@ -74,18 +74,26 @@ def _has_its_share(history, mote, one, until):
 
 
 def a_mark_is_kept(history):
-    """Across restarts too. A fetched reading is no longer said to be held."""
+    """Across restarts too. A reading is no longer held once it is fetched, or has left the window."""
     for one in history.readings.values():
-        is_safe = is_erased = False
+        is_safe = is_erased = was_fetched = False
         for fate in (fate for fate in one.fates if fate["state"] == "pending"):
             text = f"{one.id} of hour {one.h0}, at hour {fate['h1']}"
             has_proof = bool(fate.get("held") or fate.get("fetched"))
+            has_proof |= is_safe and not was_fetched and _may_have_left_the_window(history, one, fate)
+            was_fetched |= bool(fate.get("fetched"))
             if fate.get("erased"):
                 yield "C6 only a held or fetched pending reading is erased", has_proof, text
             if is_safe and not history.at("loss", one.mote, one.t0, fate["t1"]):
                 yield "H3 a held or fetched reading stays so", has_proof, text
                 yield "H3 an erased reading stays so", not is_erased or fate.get("erased"), text
             is_safe, is_erased = is_safe or has_proof, is_erased or bool(fate.get("erased"))
+
+
+def _may_have_left_the_window(history, one, fate):
+    """By true time, or by its source's clock. A step forward, or a correction, may be an outage."""
+    jumps = (jump for jump in history.of["jump"] if jump["mote"] == one.mote and jump["t0"] <= fate["t1"])
+    return one.h0 < fate["h1"] + sum(abs(jump["hours"]) for jump in jumps) - history.window_at(fate["h1"])
 
 
 def a_joined_source_refuses_nothing(history):

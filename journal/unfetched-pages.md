@@ -1,0 +1,34 @@
+# What may push out a page that no flight has fetched
+
+## The problem
+A page is erased for room once the mote's clock and its count of readings both show it to be older than the window ([the rule](what-may-free-room.md)). Under a load over k the count is too high, so two things are left to protect a page: the clock, and the mote's own record of its window.
+[M68](bugs/m68-a-fast-clock-under-load.md) is a fault of the first, and [M67](bugs/m67-a-window-lost-in-a-rollback.md) of the second.
+
+Below, W is the window, and F is the longest window that the flash can hold at k an hour.
+
+## The options
+| option | result |
+| --- | --- |
+| Let a load over k push out no unfetched page, on any mote, until the page is F old | It was built first, and fixed both. But a flash that an overload has filled then seals nothing until a flight. `test_pending_readings_leave_room_for_pages` failed, which asks for k an hour under 12 and 30 times k with no flight. Promise 7 asks for that too |
+| Erase unfetched pages at no more than k an hour | On paper it does not mend M67. At 2.4 k a flash of 15 hours is full after 6, and the oldest page then goes at any rate |
+| Let every mote spend its spare room as if its window were F | On paper it mends M67, but leaves a twentieth of a window for events and backlogs in every survey |
+| Keep the window in the daemon's folder too | A restored card takes both back, and a bare board has no folder |
+| Other motes' clocks as a witness | [It was built once, and lost](what-may-free-room.md#other-motes-clocks-built-and-not-kept). It was not built again. It cannot help when all clocks are fast, and a mote with a wrong clock among sound ones is `behind` anyway |
+| **The first option, but only on a mote that may have lost its window** | Kept, for M67 |
+| **Count a clock at the rate that the last two visits measured** | Kept, for M68. It needs no new state, and makes nothing wait that a sound clock would not |
+
+A mote may have lost its window from any boot but its first, until the drone meets it. News of a visit to another mote frees the pages before that visit, but does not end the doubt.
+
+## What it costs
+Readings wait if all of these hold: motes have restarted since the drone last met them, the load has been over k, and it has filled their whole flash since the last flight. They wait until any flight, or until the oldest page is F old. A load within k never waits for this.
+It takes one flag of RAM, and no flash.
+
+## What is left, and why
+**M68, if a clock has run fast only since the last visits.** Take two histories with no flight. In A, all clocks are right and the load is k. In B, all clocks and uptimes run c times too fast and the load is c times k.
+Each mote gets the same readings and frames at the same times by its own clocks, so it does the same in both. In A, promise 7 owes seals for ever, so the mote must erase a page by the time that its clock calls it F old. In B that page is F / c old, which is within the window if c is over F / W.
+So no rule both keeps the page in B and seals in A. If the load is over k by the mote's own clock, the same holds with a smaller c, since the overload has used the room between W and F. To keep that room back would take it from every event and backlog.
+
+**M67, if the load is within k.** Large shares, or a pile of pending readings, can also fill the flash of a mote that has lost a longer window. In A the survey was never changed, the motes have restarted, and the drone is late. In B they were all restored to before the change.
+The flashes and the frames are the same, and in A the mesh owes its seals. A restore of a folder that has never booted looks like a first boot, in the same way.
+
+In both cases the flight names the readings that it lacks, so no verdict is false. But the readings are lost, so both stay open, with tests in `tests/known/test_pages_under_a_wrong_age.py`.
