@@ -2,8 +2,8 @@
 
     python -m benchmarks.fates
 
-A lone daemon takes so many readings, and a drone fetches them. After a restart, the sensor asks after
-some at random. The times leave out the socket, and the first question, which builds an index.
+A lone daemon takes so many readings, and they seal or are fetched. After a restart, the sensor asks
+after some at random. The times leave out the socket, and the first question, which builds an index.
 """
 
 import random
@@ -12,13 +12,26 @@ from pathlib import Path
 from statistics import median
 from tempfile import TemporaryDirectory
 from time import perf_counter
+from zlib import crc32
 
 import click
 import pytest
 
+from frostline.mote.store.readings import MINUTE_BYTES
 from tests.support.device.board import CONFIG, Board
 
 QUESTIONS = 300
+
+
+def note_fetched(board: Board) -> None:
+    """Give the mote a drone's notice of all its readings. A testbed's drone takes fewer in one visit."""
+    readings = board.mote.state.store.readings
+    *entries, end = readings.stream.entries(0, -1, True)
+    assert readings.note_fetched(
+        0, end.position, crc32(b"".join(one.record[MINUTE_BYTES:] for one in entries))
+    )
+    board.mote.source.late.note_fetched(0)
+    board.daemon._note_fates()
 
 
 def measure(count: int, fate: str) -> str:
@@ -28,7 +41,7 @@ def measure(count: int, fate: str) -> str:
         patch.setattr("os.fsync", lambda _: None)
         board = Board(Path(folder), patch)
         readings = [board.offer() for _ in range(count)]
-        board.seal() if fate == "sealed" else board.fetch()
+        board.seal() if fate == "sealed" else note_fetched(board)
         began_s = perf_counter()
         board.restart()
         restart_s, times_s = perf_counter() - began_s, []

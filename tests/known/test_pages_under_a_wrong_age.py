@@ -22,7 +22,9 @@ def first_page_lasts(desk, pages, page_s, readings):
 @known_bug("M67")
 def test_a_mote_that_has_lost_a_window_of_700_hours_keeps_it_when_shares_are_larger_than_usual():
     """The load is k, and shares take three times their usual room, as when many motes are silent."""
-    is_kept = first_page_lasts(Desk(window_hours=48), 4 * 600, HOUR_S // 4, 200)
+    desk = Desk(window_hours=48)
+    desk.store.ages.knows_window = False
+    is_kept = first_page_lasts(desk, 4 * 600, HOUR_S // 4, 200)
     with promised():
         assert is_kept
 
