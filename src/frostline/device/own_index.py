@@ -106,7 +106,10 @@ class _Index:
     def _read_on(self) -> int:
         """Index the entries that were added since the last read, and return how many there were."""
         stream, readings, found = self._stream, self._readings, 0
+        size = stream.segment_bytes
         for segment in stream.segments:
+            if self._read.get(segment.number) == (segment, (segment.number + 1) * size):
+                continue  # it has been read to its end
             if self._is_of_pending and not readings.pending_in(segment):
                 continue
             first = stream.start_of(segment)

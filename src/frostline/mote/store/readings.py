@@ -407,7 +407,8 @@ class Readings:
 
     def pending(self, start: int = 0, skips_unread: bool = True, skips_held: bool = False) -> Iterator[Entry]:
         """Yield the pending readings from position `start` on, oldest first."""
-        for segment in list(self.stream.segments):
+        first = start // self.stream.segment_bytes
+        for segment in [one for one in self.stream.segments if one.number >= first]:
             tally = self._tallies.get(segment.number)
             if tally and (tally.pending > self._skipped(tally, skips_held) or tally.has_hole):
                 for one in self._unflagged_in(segment, start, skips_unread):
