@@ -5,7 +5,7 @@ from random import Random
 import pytest
 
 from frostline.formats.limits import HOUR_S
-from frostline.formats.numbers import number_in
+from frostline.formats.numbers import number_in, surely_before
 from frostline.formats.reading import salt_of
 from frostline.mote.events import DamageFound
 from frostline.mote.ports import Refused
@@ -47,14 +47,18 @@ def test_each_loss_of_the_newest_reading_is_told_with_no_reader(host):
         assert host.mote.telemetry.count(DamageFound) == losses
 
 
-def test_a_write_that_failed_and_was_struck_out_uses_up_no_number(host, monkeypatch):
+def test_a_write_that_failed_and_was_struck_out_leaves_no_hole_and_lends_its_number_to_no_other(
+    host, monkeypatch
+):
     first = host.offer()
     with monkeypatch.context() as failing:
         failing.setattr(MemoryFlash, "sync", fail)
         with pytest.raises(Refused, match="may have kept"):
             host.offer()
     second = host.offer()
-    assert number_in(salt_of(second)) == number_in(salt_of(first)) + 1
+    before, after = number_in(salt_of(first)), number_in(salt_of(second))
+    assert abs(after - before) > 1 << 20 and not surely_before(after)  # as after a boot
+    assert host.mote.source.first_number == after
     assert held(host.reboot()).keys() == {first, second}
 
 

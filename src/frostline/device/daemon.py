@@ -359,8 +359,7 @@ class Daemon:
                 will_retry = request.get("will_retry") is True
                 return self._submit(digits, request.get("uptime_s"), will_retry, is_urgent)
             case {"do": "fate", "reading": str(reading)}:
-                self._catch_up()
-                return self._answers.reply(reading, self._flash.last_error, self._awaits_a_block)
+                return self._fate(reading)
             case {"do": "status"}:
                 self._catch_up()
                 return self._status()
@@ -402,6 +401,10 @@ class Daemon:
         except Refused as refusal:
             cause = self._flash.last_error if self._mote.is_flash_failing else ""
             return {"refused": f"{refusal}: {cause}" if cause else str(refusal)}
+
+    def _fate(self, reading: str) -> dict[str, Any]:
+        self._catch_up()
+        return self._answers.reply(reading, self._flash.last_error, self._awaits_a_block)
 
     def _store_troubles(self) -> Iterator[str]:
         state = self._mote.state
