@@ -138,6 +138,7 @@ Of designs that have been replaced:
 - [Verdicts and standings that do not depend on the way of flying](verdicts-from-evidence.md)
 - [What the drone makes of a late vote](late-votes-at-the-drone.md)
 - [A time is true, or is marked with bounds](true-or-marked-times.md)
+- [A row for each visit](visit-rows.md)
 - [One piece of code says what is missing](one-answer.md)
 - [What the page and `load` say of data that is not home](what-is-not-home.md)
 

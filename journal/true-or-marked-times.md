@@ -58,6 +58,8 @@ An earlier three pairs gave 15.7, 17.9 and 19.6 before, and 20.4, 21.9 and 20.7 
 Of 57 further seeds, 56 passed. In seed 134 a true bound has no `latest`, with or without these changes, since the last flight's clock was put in doubt.
 
 ## What is left
+[A row for each visit](visit-rows.md) has since ended the first for every boot that a visit meets.
+
 - A reading passes for one of a later period if its clock was further ahead than the visit found, and it stays on other motes through every flight of the next window and one more.
 - Salts are taken to be of one boot if they are within 2¹⁷. Two boots are that near with a chance of 2⁻¹⁸.
 - On a board with no second clock, a step forward looks like a stall. If it only puts the clock right, nothing is marked, and the time before the boot is `unchecked`.

@@ -92,6 +92,17 @@ def test_a_later_visit_of_the_other_team_does_not_hide_that_setting(field: LateF
     assert datings(field, wrong) == ["in doubt"]
 
 
+def test_a_flight_with_an_old_archive_marks_a_wrong_clock_that_it_does_not_set(field: LateField):
+    field.frozen = {5}
+    field.fly_as("other", "--trust-clock", "--roll-call")
+    field.frozen = set()
+    field.jump(1, SOURCE)
+    wrong = take(field)
+    assert "OLD ARCHIVE" in field.fly_as("drone", "--trust-clock").stdout
+    assert not field.hosts[SOURCE].mote.clock.correction_s
+    assert datings(field, wrong) == ["in doubt"]
+
+
 @pytest.mark.parametrize("are_rows_lost", [False, True])
 def test_marks_outlast_both_copies_of_the_survey_state(field: LateField, are_rows_lost):
     field.jump(5, SOURCE)
