@@ -9,4 +9,4 @@ Five readings waited on a gateway whose uplink was down, and its `gateway.db` wa
 `Disk._open` in `gateway/disk.py` takes an empty file for a new one, and nothing outlasts a restart to say that items were in RAM. The office says nothing when a gateway that had bytes waiting calls with a new disk.
 
 ## The test
-`tests/known/test_unsaid_by_the_office.py` empties the file. The case of the RAM has no test.
+An emptied file is now reported in the gateway's log and status, since its journal shows that it was not new. `tests/gateway/test_disk.py` shows that. The case of the RAM is open, and has its test in `tests/known/test_unsaid_by_the_office.py`.

@@ -1,6 +1,8 @@
 """Splits and losses that the office and a gateway leave unsaid."""
 
+import shutil
 from contextlib import closing
+from types import SimpleNamespace
 
 from frostline.formats import uplink
 from frostline.gateway.disk import Disk
@@ -40,10 +42,10 @@ def test_an_alarm_does_not_end_while_two_sides_still_seal_nothing() -> None:
 
 
 @known_bug("O22")
-def test_a_gateways_file_that_was_emptied_counts_as_damaged(tmp_path) -> None:
+def test_a_gateway_counts_the_batches_that_a_restart_takes_from_its_ram(tmp_path, monkeypatch) -> None:
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=0))
     with closing(Disk(path := tmp_path / "gateway.db")) as disk:
-        disk.keep([batch(SURVEY, [signed(SURVEY, 1, 0, b"frost")])], 0)
-        assert disk.waiting()[0]
-    path.write_bytes(b"")
+        disk.keep([batch(SURVEY, [signed(SURVEY, 1, 0, b"frost")])._replace(content=bytes(2 << 20))], 0)
+        assert disk.trouble and disk.waiting()[0]
     with closing(Disk(path)) as disk, promised():
-        assert disk.is_damaged or disk.state().lost_batches
+        assert disk.waiting()[0] or disk.state().lost_batches

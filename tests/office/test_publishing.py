@@ -226,7 +226,9 @@ def test_fresh_values_go_before_a_backlog_and_none_is_lost(tmp_path, is_restarte
         store = Store(office.archive, survey)
         store.save(SimpleNamespace(readings=old + fresh, events=[]), Memory(at_s=now_s))
         sink = SimpleNamespace(takes_notices=False, keeps_points=False, at_once=100, send=sent.extend)
-        reader = SimpleNamespace(other_parts=lambda _: 0, values_of=lambda parts: parts[0].reading)
+        reader = SimpleNamespace(
+            other_parts=lambda _: 0, has_its_own_time=lambda _: True, values_of=lambda parts: parts[0].reading
+        )
 
         def started():
             (done,) = store.use_destinations([Destination("key", "sink", 0, None)])

@@ -19,6 +19,7 @@ from frostline.office.store import Store, begin_archive
 from frostline.office.values import Reader
 from frostline.sites.records import layouts_in
 from frostline.sites.site_file import read_site
+from tests.support.office_publisher import Collected, arrive_by_a_wrong_clock, find_the_clock_wrong
 from tests.support.office_rig import PROBE, OfficeRig
 from tests.support.uploads import signed
 
@@ -118,3 +119,10 @@ def test_a_row_that_is_no_stations_is_not_published_under_a_stations_name(office
         "Relay",
         "1",
     ]
+
+
+def test_a_time_that_a_flight_has_put_in_doubt_is_published_so(tmp_path):
+    arrive_by_a_wrong_clock(archive := tmp_path / "archive.sqlite")
+    find_the_clock_wrong(archive)
+    messages = Collected().catch_up(archive)
+    assert [(one.time_in_doubt, one.values["0"]) for one in messages] == [(False, 1), (True, None)]

@@ -19,7 +19,7 @@ from frostline.drone.archive.office_file import Arrival
 from frostline.errors import UserError
 from frostline.office.alarms import Event
 from frostline.office.sinks import Message, Rejected, Sink, Undelivered
-from frostline.office.store import DAMAGED, Destination, Item, Store
+from frostline.office.store import DAMAGED, Dating, Destination, Item, Store
 from frostline.office.values import Notice, Reader, Values
 
 _RETRY_S = 0.5, 30.0  # the first wait after a failure, and the longest
@@ -172,9 +172,11 @@ class Publisher:
         messages: _Messages = []
         with self._turn:
             reader = self._reader()
+            datings = self._datings([one for _, one in arrivals if one], reader)
             for number, one in arrivals:
-                if not one:
-                    messages.append((Item(0, number), None))
+                if not one or one.reading in datings:
+                    message = reader.values_of((one,), datings[one.reading]) if one else None
+                    messages.append((Item(0, number), message))
                     continue
                 is_a_part, parts = reader.other_parts(one), [one]
                 is_needed = is_a_part or (self._sink.keeps_points and reader.has_its_own_time(one))
@@ -189,6 +191,11 @@ class Publisher:
                 elif parts:
                     messages.append((Item(0, number), reader.values_of(tuple(parts))))
         return messages
+
+    def _datings(self, arrivals: list[Arrival], reader: Reader) -> dict[str, Dating]:
+        """What visits have shown of the times of those readings that only their motes' clocks date."""
+        stamped = [one for one in arrivals if not (reader.other_parts(one) or reader.has_its_own_time(one))]
+        return self._store.datings(stamped) if stamped else {}
 
     def _notice_of(self, event: Event) -> Notice:
         reader = self._plain

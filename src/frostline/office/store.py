@@ -51,6 +51,13 @@ class Item(NamedTuple):
     number: int
 
 
+class Dating(NamedTuple):
+    """What the visits so far have shown of the time of a reading whose mote's clock was wrong."""
+
+    at_s: float
+    is_in_doubt: bool
+
+
 class Store:
     """One connection to the office's file, for one thread at a time. Writes are durable when they return."""
 
@@ -174,6 +181,18 @@ class Store:
         return row and Item(*row)
 
     # The archive beside it
+
+    def datings(self, arrivals: Sequence[Arrival]) -> dict[str, Dating]:
+        """The times that an export would give those of these readings whose clocks were wrong, by id."""
+        found: dict[str, Dating] = {}
+        if not self.archive.exists():
+            return found
+        with open_archive(self.archive) as archive:
+            for mote in {one.mote for one in arrivals} if archive.flights() else ():
+                for one in archive.dated_as_arrived([one for one in arrivals if one.mote == mote]).rows():
+                    if one.is_corrected or one.between_s:
+                        found[one.reading] = Dating(one.at_s, bool(one.between_s))
+        return found
 
     def mark_flown(self, archive: Archive) -> None:
         """Mark the office's readings that finished flights have also put in the archive, so that readers can

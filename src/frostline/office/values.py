@@ -1,7 +1,7 @@
 """The messages that the office publishes: one for each record, and one for each event (docs/gateway.md).
 
 A record is read by the same code as in an export, so it has the site file's names, corrections and flags. It
-is judged alone, as it arrives: what later flights show of it is only in the archive. Only a database,
+is judged alone, as it arrives: what later flights show of its time is only in the archive. Only a database,
 which keeps one value for each time, gets it as judged beside the other records of that time.
 
 A *record* is one row of a logger's values, and may take several readings, which are its *parts*. The *site
@@ -29,6 +29,7 @@ from frostline.formats.probe import is_error_code
 from frostline.formats.reading import is_clamped, is_marked_in_doubt, is_marked_urgent
 from frostline.formats.survey import HOUR_S
 from frostline.office.alarms import Event, describe
+from frostline.office.store import Dating
 from frostline.sites import records
 from frostline.sites.history import Holdings, history_of
 from frostline.sites.series import Flag, Series
@@ -133,9 +134,16 @@ class Reader:
         own = readings.mote[0]
         return Holdings(lambda mote: readings if mote == own else Readings(), (), {}, 0, self._metadata)
 
-    def _values_of(self, parts: tuple[Arrival, ...]) -> Values:
-        """The message for a whole record. The last of `parts` is the one that arrived last."""
+    def _values_of(self, parts: tuple[Arrival, ...], dating: Dating | None = None) -> Values:
+        """The message for a whole record. The last of `parts` is the one that arrived last.
+
+        `dating` is for a record of one part that has no time of its own.
+        """
         one, metadata, readings = parts[-1], self._metadata, _as_readings(parts)
+        if dating:
+            one, bounds_s = one._replace(at_s=dating.at_s), (0, one.came_s + VISIT_S_MAX)
+            is_in_doubt = dating.is_in_doubt or dating.at_s > bounds_s[1]
+            readings = readings._replace(at_s=[dating.at_s], between_s=[bounds_s if is_in_doubt else None])
         message = Values(
             id=one.reading,
             survey=self._survey,

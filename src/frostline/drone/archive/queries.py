@@ -7,6 +7,7 @@ A *source* is a mote that takes readings, and a *stamp* is the time that it sign
 state* is what the drone remembers of rosters, keys, clocks and devices.
 """
 
+from bisect import bisect_left
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from functools import partial
@@ -152,6 +153,17 @@ class Queries(Record):
 
     def _stored_by_hour(self) -> Counter[int]:
         return Counter(dict(self._ask("hours", "hour, readings")))
+
+    def dated_as_arrived(self, rows: Sequence[Sequence[Any]]) -> Readings:
+        """One mote's readings that came through gateways, with the times that the visits give them.
+
+        Each row begins as an `Arrival` does (office_file.py). A reading counts as brought by the first flight
+        that took off after it arrived.
+        """
+        ids, motes, ats_s, payloads, came_s, *_ = zip(*rows, strict=True)
+        take_offs_s = [flight.at_s for flight in self.flights()]
+        flights = [bisect_left(take_offs_s, one) for one in came_s]
+        return self._dated([ids, motes, ats_s, payloads, ["pending"] * len(ids), [""] * len(ids), flights])
 
     def _dated(self, stored: Sequence[Sequence[Any]]) -> Readings:
         """One mote's stored columns of readings, with their true times.

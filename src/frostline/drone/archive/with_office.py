@@ -158,12 +158,8 @@ class WithOffice(Archive):
         stamps_s = (-inf, inf) if from_s <= self._errors_of(mote).moved_until_s else (from_s, until_s)
         if not (rows := self.unflown_rows(mote, *stamps_s)):
             return Readings()
-        ids, motes, ats_s, payloads, came_s, *_ = zip(*rows, strict=True)
-        take_offs_s = [flight.at_s for flight in self.flights()]
-        flights = [bisect_left(take_offs_s, one) for one in came_s]
-        dated = self._dated([ids, motes, ats_s, payloads, ["pending"] * len(ids), [""] * len(ids), flights])
-        if any(dated.between_s):
-            dated = _bounded(dated, dict(zip(ids, came_s, strict=True)))
+        if any((dated := self.dated_as_arrived(rows)).between_s):
+            dated = _bounded(dated, {row[0]: row[4] for row in rows})
         return dated.between(from_s, until_s)
 
     def unflown_rows(self, mote: int, from_s: float = -inf, until_s: float = inf) -> list[Row]:
