@@ -4,6 +4,8 @@ from contextlib import closing
 
 import pytest
 
+from frostline.assessment.office_view import OfficeFile
+from frostline.drone.archive.office_file import office_file_of
 from frostline.drone.archive.with_office import open_with_office
 from frostline.formats.batch_check import unpack_batch
 from frostline.formats.reading import reading_id
@@ -12,7 +14,7 @@ from frostline.formats.uplink import TakenBatch
 from frostline.gateway.disk import Disk
 from tests.support.bench import Bench, wait_until
 from tests.support.commands import PROGRAM, frostline
-from tests.support.office_rig import Program
+from tests.support.office_rig import OfficeRig, Program
 
 pytestmark = pytest.mark.long
 
@@ -49,3 +51,16 @@ def test_readings_wait_on_the_disk_through_a_kill_until_the_office_is_there(tmp_
         wait_until(lambda: not bench.sensor(0).status()["gateway"]["waiting_bytes"], "the disk is empty")
         with open_with_office(home / "drone" / "archive.sqlite") as archive:
             assert {one.reading for one in archive.readings()} == readings
+
+
+def test_a_gateway_with_another_surveys_credential_is_refused_and_keeps_its_readings(tmp_path):
+    with GatewayBench(tmp_path, speed=240) as bench, OfficeRig(tmp_path / "other") as other:
+        own = bench.survey.parent / "gateways" / "0.credential"
+        frostline("office", "admit", other.folder, 0, "--url", other.url, "--out", own)
+        other.start()
+        bench.start(*range(6))
+        reading = bench.sensor(1).submit(b"frost")
+        wait_until(lambda: "another survey" in str(bench.sensor(0).status()["troubles"]), "it is refused")
+        disk, survey = bench.folder(0) / "gateway.db", read_survey(bench.survey)
+        wait_until(lambda: reading in taken(disk, survey), "it keeps the reading")
+        assert not OfficeFile(office_file_of(other.archive), [0]).memory.gateways

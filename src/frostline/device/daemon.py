@@ -123,7 +123,12 @@ def _gateway_service(settings: MoteSettings, options: "GatewayOptions") -> "Gate
 
     clock = settings.clock
     return GatewayService(
-        settings.config.mote, options, clock.now_s, lambda: uptime_s() * clock.speed, clock.speed
+        settings.config.mote,
+        options,
+        clock.now_s,
+        lambda: uptime_s() * clock.speed,
+        clock.speed,
+        settings.config.own_key,
     )
 
 

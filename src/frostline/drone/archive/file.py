@@ -278,8 +278,8 @@ def _without_readers(path: Path) -> Iterator[None]:
         if not _lock(file.fileno(), fcntl.LOCK_EX):
             if not _lock(file.fileno(), fcntl.LOCK_SH):
                 raise _open_elsewhere(path)
-            _require_closed(path)
-            with _failing_to_write(path), _drafting(path) as draft:
+            require_closed(path)
+            with _failing_to_write(path), drafting(path) as draft:
                 shutil.copyfile(path, draft)
                 _lock(stack.enter_context(draft.open("rb")).fileno(), fcntl.LOCK_EX)
         yield
@@ -313,7 +313,7 @@ def _failing_to_write(path: Path) -> Iterator[None]:
 
 
 @contextmanager
-def _drafting(path: Path) -> Iterator[Path]:
+def drafting(path: Path) -> Iterator[Path]:
     """Yield the path of a draft, which replaces the archive in one step once it is safe from a power cut."""
     draft = beside(path, ".part")
     try:
@@ -335,16 +335,16 @@ def replacing(given: Path, is_kept: bool) -> Iterator[Path]:
     """
     path = given.resolve()
     with _failing_to_write(path):
-        with _drafting(path) as draft:
+        with drafting(path) as draft:
             yield draft
             if path.exists():
-                _require_closed(path)
+                require_closed(path)
                 if is_kept or awaits_upgrade(path):
-                    _keep_aside(path, "before-merge")
-        _set_aside(path, LOG, "-journal")
+                    keep_aside(path, "before-merge")
+        set_aside(path, LOG, "-journal")
 
 
-def _keep_aside(path: Path, kind: str) -> Path:
+def keep_aside(path: Path, kind: str) -> Path:
     """Keep the file under a second name, by a link or else a copy, so that its own name is never missing."""
     kept = _free_name(path, kind)
     try:
@@ -355,7 +355,7 @@ def _keep_aside(path: Path, kind: str) -> Path:
 
 
 def _copy_aside(path: Path, image: Path, kept: Path) -> None:
-    with _drafting(kept) as draft:
+    with drafting(kept) as draft:
         _begin_draft(path, draft)
         shutil.copyfile(image, draft)
 
@@ -367,33 +367,33 @@ def mend(path: Path, survey: Survey | None, progress: Progress) -> None:
     """
     with _failing_to_write(path):
         if not path.exists() or is_blank(path, beside(path, LOG)):
-            with _drafting(path) as draft, new_archive(draft):
+            with drafting(path) as draft, new_archive(draft):
                 pass
         else:
             with examining(path, survey, progress) as (images, sound):
                 is_ready = sound in images.own and has_todays_number(sound)
                 if is_ready and sound == images.own[0] and not images.stray:
-                    _set_aside(path, "-journal")
+                    set_aside(path, "-journal")
                     return
                 if survey:
                     _refuse_another_surveys(path, sound, survey)
-                _require_closed(path)
+                require_closed(path)
                 if not is_ready:
                     _replace(path, images, sound)
-        _set_aside(path, LOG, "-journal")  # if a kill leaves it, the next flight judges it again
+        set_aside(path, LOG, "-journal")  # if a kill leaves it, the next flight judges it again
         sync(path.parent)
 
 
 def _replace(path: Path, images: Images, mended: Path) -> None:
     if not has_todays_number(mended):  # it is an image, which may have to be kept as it is
         give_todays_number(mended := shutil.copyfile(mended, mended.with_name("numbered")))
-    with _drafting(path) as draft:
+    with drafting(path) as draft:
         shutil.copyfile(mended, draft)
         is_earlier = any(map(awaits_upgrade, [*images.own, *images.stray]))
         if is_earlier and _damage_in(mended) <= _damage_in(images.own[0]):
             _keep_before_upgrade(path, images)
         else:
-            _keep_aside(path, "damaged")
+            keep_aside(path, "damaged")
 
 
 def _keep_before_upgrade(path: Path, images: Images) -> None:
@@ -407,7 +407,7 @@ def _keep_before_upgrade(path: Path, images: Images) -> None:
     if has_checksums or passes_without_checksums(image):
         with suppress(OSError):  # which is no reason not to fly
             if image == images.own[-1]:
-                _keep_aside(path, _BEFORE_UPGRADE)
+                keep_aside(path, _BEFORE_UPGRADE)
             else:
                 _copy_aside(path, image, _free_name(path, _BEFORE_UPGRADE))
 
@@ -432,7 +432,7 @@ def _refuse_another_surveys(path: Path, image: Path, survey: Survey) -> None:
                 raise of_another_survey(path, name)
 
 
-def _require_closed(path: Path) -> None:
+def require_closed(path: Path) -> None:
     """Raise `UserError` if another program has the archive open.
 
     That program would take the new file's log for its own, and delete it.
@@ -454,7 +454,7 @@ def _damage_in(image: Path) -> int:
     return 0
 
 
-def _set_aside(path: Path, *suffixes: str) -> None:
+def set_aside(path: Path, *suffixes: str) -> None:
     for file in (beside(path, suffix) for suffix in suffixes):
         if size_of(file):
             file.replace(_free_name(path, _STRAY))

@@ -22,7 +22,7 @@ from pathlib import Path
 from typing import NamedTuple, TypeVar
 
 from frostline.atomic_write import sync
-from frostline.drone.archive.file import _drafting, _keep_aside, _require_closed, _set_aside
+from frostline.drone.archive.file import drafting, keep_aside, require_closed, set_aside
 from frostline.drone.archive.images import LOG, beside, copied, size_of
 from frostline.drone.archive.office_file import (
     ARRIVALS,
@@ -257,13 +257,13 @@ class OfficeWriter:
                 if not is_whole(connection, survey):
                     raise sqlite3.DatabaseError("its repaired copy is damaged too")
                 _require_of(survey, sound_head(connection, survey), path)
-            _require_closed(path)
-            with _drafting(path) as draft:
+            require_closed(path)
+            with drafting(path) as draft:
                 shutil.copyfile(sound.path, draft)
                 if not sound.was_whole:
-                    kept = _keep_aside(path, "damaged")
+                    kept = keep_aside(path, "damaged")
                     self.repair = f"{path} was damaged, and is repaired; the damaged file is now {kept.name}"
-        _set_aside(path, LOG)  # if a kill leaves it, it is examined again
+        set_aside(path, LOG)  # if a kill leaves it, it is examined again
         sync(path.parent)
 
     @contextmanager
@@ -317,7 +317,7 @@ def _require_of(survey: Survey, head: OfficeHead, path: Path) -> None:
 
 def _make_in_place(path: Path, survey: Survey) -> None:
     """Make a new file. The log of one that was moved away is then left over, and gives it its readings."""
-    with _drafting(path) as draft:
+    with drafting(path) as draft:
         make(draft, new_head(fingerprint_of(survey)))
         with closing(sqlite3.connect(draft)) as connection:
             connection.execute("PRAGMA journal_mode = WAL")
