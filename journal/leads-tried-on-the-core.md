@@ -6,7 +6,7 @@ Those that did repeat are [A110](bugs/a110-no-warning-after-a-missed-flight.md),
 - **M67 may also follow wipes.** Six motes were wiped after their window grew, and one logger ran at 2.4 k. None of 6,565 accepted readings was both sealed and lost.
 - **Times on co-processors are wrong and unmarked.** At speed 1, all 376 times were right or had true bounds, through steps of the system's clock, restarts and resets of the radios. At speed 120, 14 of 535 were wrong, and the three that were looked at were one or two minutes early. They were taken while a daemon was restarting, for which the emulator stops its time.
 - **Readings that are taken during a visit are named `missing`.** Three motes took 30 readings a second between them during a flight, and none was named. That visit was short, and no slow one was tried.
-- **Flights that tell no mote the time let a light load fill the flash.** Four flights over half of eight motes ended out of reach, at half of k and the longest window. Sealing went on for over 60 hours. In one process it also did at a tenth of k. Only quorums of up to six were tried, and heads weigh more with a larger one.
+- **Flights that tell no mote the time let a light load fill the flash.** Six flights over half of eight motes ended out of reach, at half of k and the longest window. Sealing went on for 79 hours. In one process it also did at a tenth of k. Only quorums of up to six were tried, and heads weigh more with a larger one.
 - **After a longer window, visits are no longer recorded and a light load fills the flash.** The window grew from 2 hours to 15, at 35% of k. Sealing went on for 76 hours, and over half of the room stayed free.
 
 ## What else held

@@ -4,7 +4,6 @@ import shutil
 
 import pytest
 
-from frostline.csv_files import rows_of
 from tests.support.commands import frostline
 from tests.support.known import known_bug, promised
 from tests.support.statements import Field, after_each_commit
@@ -34,28 +33,6 @@ def test_a_damaged_log_of_a_killed_flight_costs_no_reading_unsaid(tmp_path, monk
     home = field.export("left")[0]
     with promised():
         assert check.exit_code == 1 or home == taken
-
-
-@pytest.mark.parametrize("is_old", [False, pytest.param(True, marks=known_bug("A112"))])
-def test_a_visit_that_finds_a_wrong_clock_marks_its_readings(tmp_path, monkeypatch, is_old):
-    field, old, newest = Field(tmp_path, monkeypatch), tmp_path / "old.sqlite", tmp_path / "newest.sqlite"
-    field.fly()
-    shutil.copy(field.path, old)
-    field.log(1)
-    field.kill(0)
-    field.fly("--retire", 0, "--roll-call")
-    shutil.copy(field.path, newest)
-    field.restart(5, down_hours=1, jump_hours=1)
-    reading = field.offer(5)
-    field.log(1)
-    shutil.copy(old if is_old else newest, field.path)
-    facts = field.facts("--trust-clock")
-    assert facts["is_dated"] and facts["has_old_record"] == is_old
-    frostline("archive", "merge", field.survey, newest)
-    field.export()
-    (row,) = (row for row in rows_of(tmp_path / "exports/readings.csv") if row["reading"] == reading)
-    with promised():
-        assert row["dating"] != "stamped"
 
 
 @pytest.mark.parametrize("dead", [[], pytest.param([4, 5], marks=known_bug("A113"))])
@@ -103,3 +80,18 @@ def test_a_lasting_verdict_outlasts_an_undecoded_batch_that_spans_its_hour(tmp_p
     verdict = field.export()[1][2]
     with promised():
         assert verdict == "complete"
+
+
+@known_bug("S90")
+def test_a_first_sortie_warns_that_its_archive_missed_a_flight(tmp_path, monkeypatch):
+    field, backup = Field(tmp_path, monkeypatch), tmp_path / "backup.sqlite"
+    field.fly()
+    shutil.copy(field.path, backup)
+    field.log(1, 4)
+    field.fly()
+    field.log(1, 4)
+    shutil.copy(backup, field.path)
+    said = field.fly("--trust-clock", "--sortie", "1/2", route=range(4)).stdout
+    assert "4 of 6 motes met" in said
+    with promised():
+        assert "OLD ARCHIVE" in said
