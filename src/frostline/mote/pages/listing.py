@@ -15,6 +15,7 @@ from typing import TYPE_CHECKING, Final
 from frostline.formats.late import LISTED_MAX, pack_counts, pack_list, parse_counts
 from frostline.mote.pages.tally import Tally
 from frostline.mote.seal_bound import spare_for_zeros, usual_slack
+from frostline.mote.store.spreading import voters_to_hold
 from frostline.mote.thin_bound import Plan, spare_holders
 
 if TYPE_CHECKING:
@@ -47,7 +48,7 @@ def can_hold(config: "MoteConfig", voters: int) -> bool:
     """Whether so many `voters` are enough for a page to count as held, given that one may be a reading's own
     source (H1).
     """
-    return voters > max(config.quorum, config.holders)
+    return voters >= voters_to_hold(config.quorum, config.holders)
 
 
 def is_held(config: "MoteConfig", bound: int, voters: int) -> bool:

@@ -46,6 +46,11 @@ def has_grown(before: int, motes: int, quorum: int) -> bool:
     return motes >= (min(2 * before, quorum) if before < quorum else before + quorum)
 
 
+def voters_to_hold(quorum: int, holders: int) -> int:
+    """The fewest motes that must store a page for it to count as held. One may be a reading's own source."""
+    return max(quorum, holders) + 1
+
+
 class Span:
     """The pending readings from `start` in the readings stream to the start of the next span.
 
@@ -90,9 +95,10 @@ _NOBODY = Span(0)
 
 
 class Spreading:
-    def __init__(self, store: Store, quorum: int, stripes: int) -> None:
+    def __init__(self, store: Store, quorum: int, holders: int, stripes: int) -> None:
         self._store = store
         self._quorum = quorum
+        self._voters_to_hold = voters_to_hold(quorum, holders)
         self._stripes = stripes
         self._groups_max = GROUPS_MAX if stripes == 1 else STRIPED_GROUPS_MAX  # for one span and stripe
         self.until = 0  # no round that could not seal has stored a reading from here on
@@ -141,26 +147,28 @@ class Spreading:
                 return
             yield one
 
+    def _has_grown(self, before: int, motes: int) -> bool:
+        """Whether so many `motes` are far more than `before`, or are enough to hold a page at last."""
+        return has_grown(before, motes, self._quorum) or before < self._voters_to_hold <= motes
+
     def _is_outgrown(self, span: Span) -> bool:
-        return bool(span.holders) and (
-            bool(span.short) or has_grown(span.holders, self._present, self._quorum)
-        )
+        return bool(span.holders) and (bool(span.short) or self._has_grown(span.holders, self._present))
 
     def _is_due(self, span: Span) -> bool:
         """Whether the span's readings should be stored again.
 
-        After a large growth in the motes present (`has_grown`) they always are, since that can happen only a
+        After a large growth in the motes present (`_has_grown`) they always are, since that can happen only a
         few times. After other changes they are only if the flash has room to spare.
         """
         return self._is_outgrown(span) and (
-            has_grown(span.holders, self._present, self._quorum) or self._store.spare_bytes() > 0
+            self._has_grown(span.holders, self._present) or self._store.spare_bytes() > 0
         )
 
     def expect(self, motes: int) -> None:
         """Note that a round has announced that so many `motes` are present, if that is many more
         than before.
         """
-        if has_grown(self._present, motes, self._quorum):
+        if self._has_grown(self._present, motes):
             self._present = motes
 
     def note_census(self, census: Census, stripe: int) -> None:
@@ -210,12 +218,14 @@ class Spreading:
         `holders` motes have stored the page, and `lacking` of the motes that were present have not. The
         `census` is that of its round, and counts nobody if the round took none.
         """
+        if 0 < census.present < self._voters_to_hold:  # the page was not coded to be held, whoever came later
+            holders = min(holders, self._voters_to_hold - 1)
         tried = [self._span_at(at) for at in sorted(stored) if self.is_stored(at)]
         was_wanted = all(self._is_outgrown(span) for span in tried)
         page = Span(0, holders, spared * (holders >= self._quorum))
         spans = self._spans_with(stored, page, census, stripe, lacking)
         if tried and census.present:
-            is_served = lacking <= page.spared and not has_grown(holders, census.present, self._quorum)
+            is_served = lacking <= page.spared and not self._has_grown(holders, census.present)
             self._misses = 0 if was_wanted and is_served else self._misses + 1
             self._waited, self._steady, self._has_refusers = 0, 0, not is_served
         self._has_refusers &= lacking > 0
@@ -320,7 +330,7 @@ class Spreading:
         merged = span.merged(later, self._stripes)
         if len({(not one.holders, self._is_outgrown(one)) for one in (span, later, merged)}) > 1:
             return 2
-        if merged.holders and has_grown(merged.holders, max(span.holders, later.holders), self._quorum):
+        if merged.holders and self._has_grown(merged.holders, max(span.holders, later.holders)):
             return 1
         left = dict(merged.margins)
         for one in span, later:
