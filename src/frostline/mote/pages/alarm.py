@@ -2,7 +2,7 @@
 
 The mote leads that round (a *turn* in the code) itself, and wakes the mesh with its flood. pace.py limits how
 soon it may, so a sensor that marks every reading as urgent costs no more than a busy hour does.
-journal/urgent-readings.md has the reasons.
+asked.py stops such rounds for a while if one goes badly. journal/urgent-readings.md has the reasons.
 """
 
 from collections.abc import Callable
@@ -74,6 +74,8 @@ class Alarm:
         """Ask for one more round if the page with this mote's urgent readings has not sealed by now."""
         outcome, self._page = self._stakes.outcome_of(self._page), b""
         has_failed = not outcome or (not outcome.is_sealed and bool(self._timetable.forecast.can_seal))
+        if has_failed:
+            self._timetable.asked.note_failure(self._turn)
         if has_failed and self._cause != _URGENT:
             self._is_retry = True
             self._want(_URGENT)
@@ -104,5 +106,14 @@ class Alarm:
             mote.timers.after(wait_s + self._election_s(), self._look)
         elif is_recent and not timetable.has_terms:
             mote.timers.after(_LOOK_EVERY_S, self._look)
-        elif timetable.may_ask() and mote.pace.has_spare_flash() and not mote.radio.budget.is_nearly_spent:
+        elif rest_s := timetable.asked.rest_s(mote.now_s(), self._is_retry and self._cause == _URGENT):
+            mote.timers.after(rest_s + self._election_s(), self._look)
+        elif timetable.may_ask() and self._has_flash() and not mote.radio.budget.is_nearly_spent:
             self._start_turn()
+
+    def _has_flash(self) -> bool:
+        """Whether the flash has room for the turn that this mote wants. A lone alarm takes next to none."""
+        mote = self._mote
+        if self._cause == _URGENT and self._timetable.asked.is_first(mote.now_s()):
+            return mote.state.store.spare_bytes() > 0
+        return mote.pace.has_spare_flash()

@@ -5,6 +5,7 @@ branch.py     a mote in a wave;  flood.py  passing it on;  child.py  serving a b
 stakes.py     the mote's own readings, shares and votes;  order.py  their order;  page.py  the coding
 courier.py    getting a message to a neighbour;  ways.py, scouts.py, search.py  round a link that fails
 pace.py       a shorter period under load;  alarm.py  a turn that a source starts for its own readings
+asked.py      when sources must leave the turns to the scheduled leaders
 meetings.py   whom the radio listens for in a quiet turn
 groups.py     counting newcomers while nothing seals
 late.py       voting on pages that were stored earlier;  claims.py  asking for that;  listing.py  leading it

@@ -1,0 +1,57 @@
+"""Keeps sources from leading round after round, when that does the mesh no good.
+
+A round is *asked* if a source starts it before it is due (alarm.py). The source leads it from wherever it
+stands and with whatever pages it has, and its flood puts the scheduled round off. That is harmless while such
+rounds do all that a scheduled one would. Once one has not, all sources *rest*: they leave the rounds to the
+scheduled leaders, who are well placed. Each mote judges the rounds that it joins, so no message is needed.
+"""
+
+from typing import Final
+
+from frostline.formats.waves import Terms, Wave
+
+_REST_S: Final = 50 * 60  # under the hour after which the next urgent reading is promised its deadline
+
+
+class AskedRounds:
+    """What one mote has seen of the rounds that sources have started."""
+
+    def __init__(self) -> None:
+        self._asked_s = -_REST_S  # when the mote joined the last of them
+        self._doubted_turn = 0  # that round, unless it is known to have gone well
+        self._may_retry_s = 0  # from when a failed round may be tried again during a rest
+
+    def note_turn(self, wave: Wave, now_s: int) -> None:
+        if wave.forecast.is_asked:
+            if self.rest_s(now_s, False):
+                self._may_retry_s = now_s + _REST_S
+            self._asked_s, self._doubted_turn = now_s, wave.turn
+
+    def note_terms(self, wave: Wave, terms: Terms) -> None:
+        """Judge the last asked round by its `terms`.
+
+        It has gone well if it found the motes and left the relays their frames. It must also have no list of
+        held pages, since a leader can list only those that it has itself.
+        """
+        if wave.turn == self._doubted_turn:
+            if terms.forecast.is_strained:
+                self._may_retry_s = self._asked_s + _REST_S
+            elif terms.forecast.can_seal >= wave.forecast.can_seal and not terms.has_list:
+                self._doubted_turn = 0
+
+    def note_failure(self, turn: int) -> None:
+        """Record that the page of round `turn`, which had this mote's urgent readings, has not sealed."""
+        self._doubted_turn = turn
+
+    def is_first(self, now_s: int) -> bool:
+        """Whether no source has started a round lately."""
+        return now_s >= self._asked_s + _REST_S
+
+    def rest_s(self, now_s: int, is_retry: bool) -> int:
+        """The seconds until a source may start a round.
+
+        One retry need not wait, since the failed round's leader may simply have died.
+        """
+        if not self._doubted_turn or (is_retry and now_s >= self._may_retry_s):
+            return 0
+        return max(self._asked_s + _REST_S - now_s, 0)
