@@ -45,7 +45,6 @@ _UNSPENT_MAX = 128
 _DRAWS_MAX = 8  # of a boot's first number
 _HEAVY_TURNS = 8  # that are overloaded too
 _FLOOD_COUNTED_S = 10 * 60  # at least, over which refusals are counted
-_MARGIN_SEGMENTS = 4  # since room is taken, and pages are shown to be old, a segment at a time
 _YOUNG, _WAITING, _STORED = range(3)  # the kinds of pending reading, in the order of their claims to a round
 _URGENT_S_MIN = 1.6 * HOUR_S  # a reading this young goes in every round that can seal,
 _URGENT_S_MAX = 3 * HOUR_S  # and so does one this young if it came after the boot
@@ -89,6 +88,7 @@ class Source:
         self._decided_s = -inf  # of the last round that had its readings
         self._heavy_turns, self._heavy_s = 0, 0.0  # with no whole window between two, and the last of them
         self._is_long_overloaded = False
+        self._is_rationed = False  # the last round left fresh readings behind, under a load over k
         self._refused, self._refused_since_s = 0, self._clock.monotonic_s  # readings that were not retried
         self._is_flooded = False  # it has lately refused more than the whole survey's k
         self._recall_sent()
@@ -215,11 +215,13 @@ class Source:
         The source then accepts a new reading only when another seals, and as a leader makes only a page of
         the usual size. So the usual load still fits, until the overload's pages have left the window.
         """
-        store, segment_bytes = self._store, self._store.room.segment_bytes
+        store = self._store
         must_stay = self.pending_count - max(self.fetched_count, self._readings.held_count)
-        has_many = must_stay * READING_FOOTPRINT > READING_SEGMENTS_MIN * segment_bytes
-        is_short = self._is_long_overloaded and has_many
-        return is_short and store.spare_bytes(must_stay) < _MARGIN_SEGMENTS * segment_bytes
+        has_many = must_stay * READING_FOOTPRINT > READING_SEGMENTS_MIN * store.room.segment_bytes
+        if not (has_many and (self._is_long_overloaded or self._is_rationed)):
+            return False
+        # A light overload comes on slowly enough that pending readings may use the reserve.
+        return store.spare_bytes(must_stay) < (store.room.reserve_bytes() if self._is_long_overloaded else 1)
 
     def note_refusal(self, payload: bytes, reason: str, ago_s: float, will_retry: bool) -> None:
         """Record the refusal of a reading that was offered up to `ago_s` ago, durably if the flash allows."""
@@ -448,6 +450,7 @@ class Source:
             self._is_flooded = self._refused * HOUR_S > self._config.readings_per_hour * counted_s
             self._refused, self._refused_since_s = 0, now_s
         self._is_long_overloaded = self._heavy_turns == _HEAVY_TURNS and (is_overloaded or self._is_flooded)
+        self._is_rationed = is_overloaded and self._store.ages.is_over_k()
 
     def expect_company(self, motes: int) -> None:
         self.company = motes

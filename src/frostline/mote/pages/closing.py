@@ -13,7 +13,7 @@ from contextlib import suppress
 from typing import Final
 
 from frostline.formats.batch import AGE_HOURS_MAX, BatchName, fill_batches, pack_batch
-from frostline.formats.cargo import CARGO_BYTES, RANK_BYTES, first_within, reading_in, weight_of
+from frostline.formats.cargo import CARGO_BYTES, RANK_BYTES, first_within, reading_in, usual_weight, weight_of
 from frostline.formats.census import Census, group_number
 from frostline.formats.limits import HOUR_S, PAYLOAD_BYTES
 from frostline.formats.marks import PLACES_MAX
@@ -233,13 +233,16 @@ class Closing:
         batches = min(self._flash_batches(plan), BATCHES_MAX)
         each = self._mote.shape.readings_of(self._weight - CARGO_BYTES + PAYLOAD_BYTES)
         room = min(self._affords(), self._page_readings, batches * each)
-        cargo = self._worth_storing(self._within_spare_room())
+        wanted = self._worth_storing(self._within_spare_room())
+        cargo = self._rationed(wanted)
+        is_rationed = fresh_in(cargo) < fresh_in(wanted)
         most_weight = self._mote.page_weight - (_LIST_BYTES_FACTOR * len(listing.packed) if listing else 0)
         cargo = first_within(affordable(cargo, self._affords() * self._weight), most_weight)
         cargo = self._with_receipts(cargo, self._filled(cargo)[:batches], plan)
         sooner_s = max(self._sooner_s(len(cargo)), self._sooner_for(listing), self._sooner_for_a_gateway())
         period_s = self._mote.period_s - sooner_s
         terms = Terms(self._forecast(room, len(cargo), period_s))
+        terms.forecast.is_overloaded |= is_rationed
         if self._mote.is_busy and self.can_seal:
             self._admit(terms.forecast, min(self._page_readings, batches * each), period_s)
         terms.forecast.is_strained, terms.forecast.whole = int(self._lacks_frames()), self._whole()
@@ -306,6 +309,22 @@ class Closing:
         spare = store.spare_bytes() * mote.shape.readings // store.room.filled_bytes
         waiting = set(backlog[max(usual - len(cargo) + len(backlog), 0) + spare :])
         return [one for one in cargo if not (self.can_seal and one in waiting)]
+
+    def _rationed(self, cargo: list[bytes]) -> list[bytes]:
+        """The first readings of `cargo`, for which the flash has room if the load has been over k.
+
+        Such a load may use up the spare room, but for a reserve. After that a page takes only as many fresh
+        readings as k gives between two rounds, so the window's room is left for the usual load. Fresh readings
+        may use half of the reserve, so that a backlog does not keep them from catching up.
+        """
+        mote, store = self._mote, self._mote.state.store
+        if not (cargo and store.ages.is_over_k()):
+            return cargo
+        room, spare, each = store.room, store.spare_bytes(), usual_weight(mote.config.record_bytes)
+        usual = -(-room.readings_per_hour * (mote.pace.elapsed_s or mote.period_s) // HOUR_S)
+        for_fresh = max(usual, room.readings_in(spare - room.reserve_bytes() // 2)) * each
+        for_any = room.readings_in(spare - room.reserve_bytes()) * each
+        return first_within(cargo, max(min(for_fresh, fresh_in(cargo)), for_any))
 
     def _filled(self, cargo: list[bytes]) -> list[int]:
         """How many readings each batch would have, if `cargo` were packed into batches."""

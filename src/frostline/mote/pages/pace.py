@@ -47,7 +47,7 @@ class Pace:
         self, parts: "RoundParts", usual_s: int, hurried_s: int, crossing_s: int, page_readings: int
     ) -> None:
         self.joined_s = -1  # when the mote joined the last turn, or -1 if it has joined none in this boot
-        self._elapsed_s = 0  # from the turn before that one, or 0 if the mote does not know
+        self.elapsed_s = 0  # from the turn before that one, or 0 if the mote does not know
         self._paid_s = 0  # when the turns so far would have ended, at the shortest period
         self._shortest_s = min(_SUSTAINED_CROSSINGS * crossing_s, usual_s)
         self._asked_s = -usual_s  # when the mote last joined a turn that a source had started
@@ -63,7 +63,7 @@ class Pace:
 
         `is_next` is false if the mote has missed rounds before it.
         """
-        self._elapsed_s = (now_s - self.joined_s) * (is_next and self.joined_s >= 0)
+        self.elapsed_s = (now_s - self.joined_s) * (is_next and self.joined_s >= 0)
         self.joined_s, self._asked_s = now_s, now_s if is_asked else self._asked_s
         owed_s = min(max(self._paid_s - now_s, 0), _BURST_TURNS * self._shortest_s)
         self._paid_s = now_s + owed_s + self._shortest_s
@@ -108,22 +108,22 @@ class Pace:
     def period_s(self, last: "Forecast", load: Load) -> int:
         """The seconds until the next round that `load` calls for, given the `last` round's forecast."""
         # A reading counts as new in the first wave that it is offered to, which may have been a rival's.
-        new = max(load.readings, len([age for age in load.ages if 60 * age <= self._elapsed_s]))
+        new = max(load.readings, len([age for age in load.ages if 60 * age <= self.elapsed_s]))
         if load.urgent > (not last.period_s) and not load.is_strained:
             wanted_s = self._shortest_s
         elif self._is_heavy(new, sorted(load.ages) or [0], bool(last.period_s)):
             readings = self._readings_per_hour * self._usual_s // HOUR_S
             if load.is_strained:  # full pages take the fewest frames
                 readings = max(readings, self._page_readings * USUAL_PERCENT // 100)
-            wanted_s = max(readings * self._elapsed_s // new, self._shortest_s)
+            wanted_s = max(readings * self.elapsed_s // new, self._shortest_s)
         else:
             return self._usual_s
         return wanted_s if self.has_spare_flash() else self._usual_s
 
     def _is_heavy(self, new: int, ages: list[int], was_heavy: bool) -> bool:
-        if not self._elapsed_s:
+        if not self.elapsed_s:
             return False
-        usual = self._readings_per_hour * self._elapsed_s  # times the seconds of an hour
+        usual = self._readings_per_hour * self.elapsed_s  # times the seconds of an hour
         if was_heavy:
             return 100 * new * HOUR_S > _STILL_HEAVY_PERCENT * usual
         is_lasting = ages[3 * len(ages) // 4] - ages[len(ages) // 4] >= _SPREAD_MINUTES

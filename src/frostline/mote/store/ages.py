@@ -205,6 +205,15 @@ class Ages:
         between = (later - earned + _EARNED_WRAPS // 2) % _EARNED_WRAPS - _EARNED_WRAPS // 2
         return max(between, 0) * HOUR_S // self._room.hour_count
 
+    def is_over_k(self) -> bool:
+        """Whether the load has been over k, from some time in the window until now."""
+        for one in self._pages.segments:
+            by_clock_s = self.now_s - one.stamp_s - self.lead_s
+            counted_s = self._counted_s(_earned_in(one.note, self._pages.start_of(one)), self._pages.note)
+            if by_clock_s <= self._room.kept_s and counted_s > by_clock_s + by_clock_s // 32 + 2 * HOUR_S:
+                return True
+        return False
+
     def old(self) -> list[Segment]:
         """The segments of pages that are from before the window, oldest first.
 

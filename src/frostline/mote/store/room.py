@@ -21,6 +21,7 @@ READING_SEGMENTS_MIN = 4  # that pages of the window never take
 RECORD_HEAD_BYTES = 21  # of a share's entry: its framing, kind and name, and the usual head of a share
 PAGE_BYTES_MIN = 48  # that any page with a fresh reading may take, or a light load would run up an excess
 _MARGIN_HOURS = 2  # beyond the window: the hour in which it begins, and a flight's length
+_RESERVE_SEGMENTS = 4
 _COPIED_HOURS = 48  # of a longer window, which a mote refills
 _BLOCK_ROOM_BYTES = ROOM_END - ROOM_START - ENTRY_BYTES_MAX // 2  # no entry spans two blocks
 
@@ -81,6 +82,17 @@ class Room:
         each has.
         """
         return (DATA_SEGMENTS - 1) * self.segment_bytes
+
+    def reserve_bytes(self) -> int:
+        """How much of the spare room a load over k must leave.
+
+        It is needed because room is taken, and pages are shown to be old, a whole segment at a time.
+        """
+        return _RESERVE_SEGMENTS * self.segment_bytes
+
+    def readings_in(self, size: int) -> int:
+        """How many readings' shares fit `size` bytes in fair weather."""
+        return size * self.readings_per_hour // self.hour_bytes
 
     def earned_bytes(self, fresh_readings: int) -> int:
         return fresh_readings * self.hour_bytes // self.readings_per_hour
