@@ -40,8 +40,12 @@ def describe_sizing(sizing: Sizing) -> str:
 
 
 @lru_cache(maxsize=16)
-def resized(survey: Survey, wanted: Sizing) -> Survey:
-    """The survey with at least that sizing. Raises `UserError` if its motes could not seal or hold it."""
+def resized(survey: Survey, wanted: Sizing, is_made: bool = False) -> Survey:
+    """The survey with at least that sizing. Raises `UserError` if its motes could not seal or hold it.
+
+    A sizing that `is_made` already may be on motes, and may have been accepted by an earlier release. So it is
+    checked only if it must be put together with another.
+    """
     if sizing_of(survey).covers(wanted):
         return survey
     if survey.is_former:  # its motes work out their batches from k and the window
@@ -61,7 +65,8 @@ def resized(survey: Survey, wanted: Sizing) -> Survey:
     # A mote tells a page's age by the bytes that an hour earns. With fewer, its pages would seem too old.
     while _hour_count(replace(after, readings_per_hour=k)) < _hour_count(survey):
         k += 1
-    _require_room(survey, after, k)
+    if not (is_made and wanted.covers(sizing_of(survey))):
+        _require_room(survey, after, k)
     return replace(
         after, readings_per_hour=k, chosen_quorum=None if quorum_of(k) == after.quorum else after.quorum
     )
@@ -76,11 +81,12 @@ def _require_room(before: Survey, after: Survey, k: int) -> None:
 
     `after` has the new window and record length, and the old rate.
     """
-    if k <= most_readings_per_hour(after):
+    keeps_its_rate = after.record_bytes == before.record_bytes
+    if k <= most_readings_per_hour(after, keeps_its_rate):
         return
     traffic = f"{k:,} readings an hour of {after.record_bytes} bytes"
     brief = replace(after, window_hours=before.window_hours)
-    if k <= (most := most_readings_per_hour(brief)):
+    if k <= (most := most_readings_per_hour(brief, keeps_its_rate)):
         hours = longest_window_hours(replace(after, readings_per_hour=k))
         raise UserError(
             f"that makes a window of {after.window_hours:,} hours, and at {traffic} the motes' flash holds"

@@ -94,8 +94,12 @@ def check_on_alike_channels(survey: Survey, where: str = "") -> None:
         )
 
 
-def most_readings_per_hour(survey: Survey) -> int:
-    """The highest k that the survey could seal and store, if all its other settings stay as they are."""
+def most_readings_per_hour(survey: Survey, keeps_its_rate: bool = True) -> int:
+    """The highest k that the survey could seal and store, if all its other settings stay as they are.
+
+    A survey that `keeps_its_rate` is taken to seal its own k, since it was accepted with that. It does not if
+    its records have been made longer since.
+    """
     fixed = replace(survey, shape=astuple(shape_of(survey.config_of(0))), chosen_quorum=survey.quorum)
     has_wide_batches = shape_of(fixed.config_of(0)).readings >= _WIDE_BATCH_READINGS
 
@@ -105,7 +109,7 @@ def most_readings_per_hour(survey: Survey) -> int:
             return other.stripes < survey.stripes
         is_carried = _is_carried(other) and _is_carried_at_its_quorum(other)
         is_carried &= has_wide_batches or _has_few_batches(other)
-        is_carried |= k <= survey.readings_per_hour
+        is_carried |= keeps_its_rate and k <= survey.readings_per_hour
         return is_carried and other.window_hours <= longest_window_hours(other)
 
     most = max(_CARRIED_BY_THE_LARGEST, _most_carried(survey), survey.readings_per_hour)

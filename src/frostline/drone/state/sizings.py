@@ -56,7 +56,7 @@ class Sizings(Struct):
         """The survey with every change that its file lacks, except any that does not fit with the others."""
         for settings in sorted(self.made_sizings, reverse=True):
             with suppress(UserError):
-                survey = resized(survey, Sizing(*settings))
+                survey = resized(survey, Sizing(*settings), is_made=True)
         return survey
 
     def shortest_window_s(self, motes: Collection[int]) -> int:
