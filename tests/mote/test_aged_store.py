@@ -120,9 +120,16 @@ def test_one_that_a_quorum_stored_goes_again_once_more_have_joined_than_its_code
     host: MoteHost, spread_among, more: int
 ) -> None:
     host.offer()
-    quorum, spared = host.config.quorum, host.config.quorum // 2
-    sizes = quorum, *[quorum + spared + more] * 3
+    holding, spared = host.config.quorum + 1, host.config.quorum // 2
+    sizes = holding, *[holding + spared + more] * 3
     assert [spread_among(host, motes, spared) for motes in sizes] == [1, 0, more, 0]
+
+
+def test_one_that_too_few_stored_to_hold_it_goes_again_once_there_are_enough(host: MoteHost, spread_among):
+    host.offer()
+    quorum = host.config.quorum  # with the source, so one short of holding a page
+    sizes = quorum, quorum, *[quorum + 1] * 3
+    assert [spread_among(host, motes, quorum // 2) for motes in sizes] == [1, 0, 0, 1, 0]
 
 
 @pytest.mark.parametrize("quorums", [0.25, 1])

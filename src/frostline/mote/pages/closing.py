@@ -65,10 +65,12 @@ _NEW_SHARE: Final = 25  # of the motes. If more have just rebooted, others may b
 _HURRIED_LOAD_MAX: Final = 500  # frames of the mean mote's, beyond which more turns would seal less
 _IN_STEP_S: Final = 23 * 60  # between turns, so that a relay has the frames of the third last back in each
 _STRAINED_SHARE: Final = 6  # of a page. Relays that can afford fewer readings are short of frames
+_TIGHT_READINGS: Final = 120  # which cost a relay about as much as the calls and reports of three rounds
 _LEAST_SHARE: Final = 4  # of a page, which goes in flicker whatever the relays say
 _KNOWING_SAMPLES: Final = 4  # in a mesh of so many, the relays that limit a page have seen the weather
 _FOGGY_TIMES: Final = 3  # as many frames as in fair weather
 _USUAL_PERIODS: Final = 2  # of traffic, which a page may take on when the flash has nothing to spare
+_TIMELY_MINUTES: Final = 90  # within which promise 7 has readings seal
 _BACKLOG_MINUTES: Final = 3 * 60  # a younger reading may have only missed a few turns, which left it room
 _LIST_BYTES_FACTOR: Final = 3  # a list and the counts that come back for it take so many times its length
 _ADMITTED_PERCENT: Final = 108  # of what relays afford on average, since half of the trees afford more
@@ -246,7 +248,9 @@ class Closing:
         if self._mote.is_busy and self.can_seal:
             self._admit(terms.forecast, min(self._page_readings, batches * each), period_s)
         terms.forecast.is_strained, terms.forecast.whole = int(self._lacks_frames()), self._whole()
-        if (paced_s := self._paced_s(cargo)) < self._mote.period_s:
+        paced_s = self._announced_s if (is_tight := self._is_tight()) else self._paced_s(cargo)
+        terms.forecast.is_strained |= is_tight and branch.wave.forecast.is_asked
+        if paced_s < self._mote.period_s and not is_tight:
             terms.forecast.period_s = paced_s
         terms.sooner_s, terms.tag = self._announced_s - min(period_s, paced_s), branch.wave.name[-TAG_BYTES:]
         terms.heirs = [one % PLACES_MAX for one in reversed(branch.candidates())]
@@ -313,18 +317,19 @@ class Closing:
     def _rationed(self, cargo: list[bytes]) -> list[bytes]:
         """The first readings of `cargo`, for which the flash has room if the load has been over k.
 
-        Such a load may use up the spare room, but for a reserve. After that a page takes only as many fresh
-        readings as k gives between two rounds, so the window's room is left for the usual load. Fresh readings
-        may use half of the reserve, so that a backlog does not keep them from catching up.
+        Such a load may use up the spare room, but for a reserve. After that a page takes only as many
+        readings as k gives between two rounds, so the window's room is left for the usual load. Readings that
+        can still seal in time may use half of the reserve, so that no backlog keeps them from catching up.
         """
         mote, store = self._mote, self._mote.state.store
         if not (cargo and store.ages.is_over_k()):
             return cargo
         room, spare, each = store.room, store.spare_bytes(), usual_weight(mote.config.record_bytes)
         usual = -(-room.readings_per_hour * (mote.pace.elapsed_s or mote.period_s) // HOUR_S)
-        for_fresh = max(usual, room.readings_in(spare - room.reserve_bytes() // 2)) * each
+        timely = [one for one in cargo if age_minutes(one) <= _TIMELY_MINUTES]
+        for_timely = max(usual, room.readings_in(spare - room.reserve_bytes() // 2)) * each
         for_any = room.readings_in(spare - room.reserve_bytes()) * each
-        return first_within(cargo, max(min(for_fresh, fresh_in(cargo)), for_any))
+        return first_within(cargo, max(min(for_timely, weight_of(timely)), for_any))
 
     def _filled(self, cargo: list[bytes]) -> list[int]:
         """How many readings each batch would have, if `cargo` were packed into batches."""
@@ -405,6 +410,16 @@ class Closing:
     def _lacks_frames(self) -> bool:
         wanted = max(2 * len(self._branch.cargo), self._page_readings // _STRAINED_SHARE)
         return self._is_crowded or self._is_foggy() or self._affords() < min(wanted, self._page_readings)
+
+    def _is_tight(self) -> bool:
+        """Whether some relay has no frames for extra rounds that the load of readings does not call for.
+
+        However small its page, each round costs a relay calls and reports, and many on a poor link. So rounds
+        for urgent readings must stop while it still has the frames for a few scheduled ones.
+        """
+        most = 2 * self._mote.page_weight // CARGO_BYTES  # that any relay says
+        is_short = self._branch.affords() < min(_TIGHT_READINGS, most)
+        return is_short and not self._mote.pace.is_far_over_k(self._sums[EARNING])
 
     def _paced_s(self, cargo: list[bytes]) -> int:
         """The seconds until the next round that the present load of readings calls for.

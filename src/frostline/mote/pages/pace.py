@@ -120,6 +120,11 @@ class Pace:
             return self._usual_s
         return wanted_s if self.has_spare_flash() else self._usual_s
 
+    def is_far_over_k(self, new: int) -> bool:
+        """Whether so many `new` readings since the last round are over twice k, and not by chance."""
+        usual = self._readings_per_hour * self.elapsed_s  # times the seconds of an hour
+        return bool(usual) and 100 * (new - _CHANCE_READINGS) * HOUR_S > _HEAVY_PERCENT * usual
+
     def _is_heavy(self, new: int, ages: list[int], was_heavy: bool) -> bool:
         if not self.elapsed_s:
             return False
@@ -127,4 +132,4 @@ class Pace:
         if was_heavy:
             return 100 * new * HOUR_S > _STILL_HEAVY_PERCENT * usual
         is_lasting = ages[3 * len(ages) // 4] - ages[len(ages) // 4] >= _SPREAD_MINUTES
-        return is_lasting and 100 * (new - _CHANCE_READINGS) * HOUR_S > _HEAVY_PERCENT * usual
+        return is_lasting and self.is_far_over_k(new)

@@ -157,13 +157,10 @@ class Ages:
         They must if the mote may have lost a longer window, some came after the last visit, and the load has
         been over k since.
         """
-        earned, by_clock_s = self._earned_by(following), self._less_gain_s(self.now_s - following.stamp_s)
+        earned = self._earned_by(following)
         if self.knows_window or (self._visits and not self._counted_s(self._visited_earned, earned)):
             return False
-        within_k_s = by_clock_s + by_clock_s // _OVER_K_SHARE + _OVER_K_S
-        return (
-            by_clock_s <= self._room.longest_kept_s and self._counted_s(earned, self._pages.note) > within_k_s
-        )
+        return self._by_clock_s(following) <= self._room.longest_kept_s and self._is_over_k_since(following)
 
     def of_a_page(self, by_clock_s: int, earned: int, next_visit: _Visit | None = None) -> int:
         """A page's proved age in seconds: the lower of `by_clock_s`, its age by the mote's clock, and the
@@ -207,12 +204,16 @@ class Ages:
 
     def is_over_k(self) -> bool:
         """Whether the load has been over k, from some time in the window until now."""
-        for one in self._pages.segments:
-            by_clock_s = self.now_s - one.stamp_s - self.lead_s
-            counted_s = self._counted_s(_earned_in(one.note, self._pages.start_of(one)), self._pages.note)
-            if by_clock_s <= self._room.kept_s and counted_s > by_clock_s + by_clock_s // 32 + 2 * HOUR_S:
-                return True
-        return False
+        recent = [one for one in self._pages.segments if self._by_clock_s(one) <= self._room.kept_s]
+        return any(self._is_over_k_since(one) for one in recent)
+
+    def _by_clock_s(self, segment: Segment) -> int:
+        return self._less_gain_s(self.now_s - segment.stamp_s)
+
+    def _is_over_k_since(self, segment: Segment) -> bool:
+        by_clock_s = self._by_clock_s(segment)
+        within_k_s = by_clock_s + by_clock_s // _OVER_K_SHARE + _OVER_K_S
+        return self._counted_s(self._earned_by(segment), self._pages.note) > within_k_s
 
     def old(self) -> list[Segment]:
         """The segments of pages that are from before the window, oldest first.
