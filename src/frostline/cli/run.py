@@ -141,7 +141,7 @@ def sim(
     from frostline.testbed.pcap import capture, tap_for
     from frostline.testbed.processor_meter import ProcessorMeter, pilot_hours, pilot_of, require_countable
 
-    resolved = load_scenario(scenario, protocol).on_radio(radio, link_layer)
+    resolved = load_scenario(scenario, protocol, radio, link_layer)
     if processor:
         require_countable(resolved, hours)
     caution_about(resolved.survey(protocol, b""))
@@ -245,7 +245,7 @@ def run(
     """
     from frostline.sim.scenario.resolve import load_scenario
 
-    resolved = load_scenario(scenario, protocol).on_radio(radio, link_layer)
+    resolved = load_scenario(scenario, protocol, radio, link_layer)
     caution_about(resolved.survey(protocol, b""))
     with claimed(out, overwrite) as make_way:
         _play_on_processes(resolved, out, make_way, protocol, hours, hour_seconds, port, pcap)

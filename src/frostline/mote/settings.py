@@ -45,6 +45,9 @@ _WIDE_BATCH_READINGS = 50  # as in the surveys that carried the most, so such ba
 _FEW_MOTES, _SMALL_SITE_MOTES = 40, 300
 _SITE_BYTES, _SITE_BYTES_A_QUORUM, _SITE_BYTES_MAX = 46_000, 1_500, 120_000  # an hour
 _ALWAYS_ON_BYTES_MAX = 80_000  # where the radio has one channel, shorter fragments and no acknowledgements
+# That radio carries less where links lose three frames in ten, unless the site is too small to need relays.
+# A reading counts for its true length here. journal/bugs/s86-rates-that-cannot-seal.md has the rows.
+_LOSSY_BYTES, _LOSSY_BYTES_A_QUORUM, _LOSSY_BYTES_MAX, _TINY_MOTES = 30_000, 900, 64_000, 9
 _HEAD_BYTES, _READING_BYTES_MIN = 12, 32  # that a reading counts for besides its record, and in all
 _PERIOD_MIN_S = 6 * 60  # between pages, which bounds k where batches are narrow
 # A lower quorum asks more rank of every link. Beyond small basins, it takes this one to carry so many.
@@ -55,14 +58,16 @@ _CARRIED_AT_ANY_QUORUM = 487
 _CARRIED_BY_THE_LARGEST, _LARGEST_MOTES = 3_200, 12_000
 
 
-def check_settings(survey: Survey, where: str = "") -> None:
+def check_settings(survey: Survey, where: str = "", is_trial: bool = False) -> None:
     """Raise `UserError` if the survey's settings cannot work. `where` begins the message.
 
-    The default quorum and holders are not checked, though a site may be too small to seal with them.
+    The default quorum and holders are not checked, though a site may be too small to seal with them. A
+    scenario `is_trial`: it has links of its own, so it may try a rate that only good links carry.
     """
     survey = replace(survey, shape=None)  # as other settings would have another
     checks = [_quorum_too_high, _stripes_too_small, _quorum_too_low, _too_many_holders] * _is_chosen(survey)
-    for check in (_flash_unfit, _too_many_ids, *checks, _too_many_readings, _window_too_long):
+    lossy = [] if is_trial else [_too_many_for_lossy_links]
+    for check in (_flash_unfit, _too_many_ids, *lossy, *checks, _too_many_readings, _window_too_long):
         if refusal := check(survey):
             raise UserError(where + refusal)
 
@@ -108,6 +113,7 @@ def most_readings_per_hour(survey: Survey, keeps_its_rate: bool = True) -> int:
         if other.stripes != survey.stripes:
             return other.stripes < survey.stripes
         is_carried = _is_carried(other) and _is_carried_at_its_quorum(other)
+        is_carried &= _is_carried_on_lossy_links(other)
         is_carried &= has_wide_batches or _has_few_batches(other)
         is_carried |= keeps_its_rate and k <= survey.readings_per_hour
         return is_carried and other.window_hours <= longest_window_hours(other)
@@ -375,6 +381,29 @@ def _is_carried_at_its_quorum(survey: Survey) -> bool:
     by_the_small = _CARRIED_BY_THE_SMALL * (survey.deployed <= _SMALL_MOTES)
     return survey.readings_per_hour <= max(
         most * survey.stripes, by_the_small, _carried_as_a_small_site(survey), _carried_at_full_size(survey)
+    )
+
+
+def _is_carried_on_lossy_links(survey: Survey) -> bool:
+    """Whether the rate is within the further limit of a small site whose radio is always on."""
+    if survey.link_layer != DIRECT or survey.deployed <= _TINY_MOTES or not _carried_as_a_small_site(survey):
+        return True
+    most_bytes = min(_LOSSY_BYTES + _LOSSY_BYTES_A_QUORUM * survey.quorum, _LOSSY_BYTES_MAX)
+    return survey.readings_per_hour * (_HEAD_BYTES + survey.record_bytes) <= most_bytes
+
+
+def _too_many_for_lossy_links(survey: Survey) -> str | None:
+    if _is_carried_on_lossy_links(survey):
+        return None
+
+    def is_carried(k: int) -> bool:
+        other = replace(survey, readings_per_hour=k, chosen_quorum=survey.quorum)
+        return _is_carried_on_lossy_links(other) and not _quorum_too_low(other)
+
+    k = survey.readings_per_hour
+    return (
+        f"on lossy links {survey.deployed:,} motes whose radios are always on cannot seal {k:,} readings an"
+        f" hour in time; make `readings_per_hour` {last_that(1, k, is_carried)} or less"
     )
 
 

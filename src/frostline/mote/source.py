@@ -88,7 +88,8 @@ class Source:
         self._decided_s = -inf  # of the last round that had its readings
         self._heavy_turns, self._heavy_s = 0, 0.0  # with no whole window between two, and the last of them
         self._is_long_overloaded = False
-        self._is_rationed = False  # the last round left fresh readings behind, under a load over k
+        self._rationed_turns = 0  # that have left fresh readings behind, since the load has been over k
+        self._is_rationed = False  # the last round was one of those, and no mere upload explains so many
         self._refused, self._refused_since_s = 0, self._clock.monotonic_s  # readings that were not retried
         self._is_flooded = False  # it has lately refused more than the whole survey's k
         self._recall_sent()
@@ -450,7 +451,10 @@ class Source:
             self._is_flooded = self._refused * HOUR_S > self._config.readings_per_hour * counted_s
             self._refused, self._refused_since_s = 0, now_s
         self._is_long_overloaded = self._heavy_turns == _HEAVY_TURNS and (is_overloaded or self._is_flooded)
-        self._is_rationed = is_overloaded and self._store.ages.is_over_k()
+        if is_overloaded or self._rationed_turns:
+            turns = min(self._rationed_turns + is_overloaded, _HEAVY_TURNS)
+            self._rationed_turns = turns if self._store.ages.is_over_k() else 0
+        self._is_rationed = is_overloaded and self._rationed_turns == _HEAVY_TURNS
 
     def expect_company(self, motes: int) -> None:
         self.company = motes

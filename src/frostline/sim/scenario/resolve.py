@@ -48,9 +48,14 @@ from frostline.sim.scenario.shadowing import shadowed_basin, shadowed_links
 _MOTES_MAX = PLACES_MAX - ids_max(0)  # as the settings require, which are checked only once a basin is built
 
 
-def load_scenario(path: Path, protocol: str = DEFAULT_PROTOCOL) -> ResolvedScenario:
-    """Read a scenario's file and resolve it. Its settings must suit `protocol`."""
-    return _resolve(read_scenario(path), path, protocol)
+def load_scenario(
+    path: Path, protocol: str = DEFAULT_PROTOCOL, radio: str | None = None, link_layer: str | None = None
+) -> ResolvedScenario:
+    """Read a scenario's file and resolve it.
+
+    Its settings must suit `protocol`, and the `radio` and `link_layer` if those are to replace the file's.
+    """
+    return _resolve(read_scenario(path), path, protocol, radio, link_layer)
 
 
 def resolve_scenario(
@@ -70,7 +75,9 @@ def lone_fault(
     return _fault(fault_from(table), number, seed, selector, "")
 
 
-def _resolve(scenario: Scenario, path: Path, protocol: str) -> ResolvedScenario:
+def _resolve(
+    scenario: Scenario, path: Path, protocol: str, radio: str | None = None, link_layer: str | None = None
+) -> ResolvedScenario:
     basin = _basin(scenario.basin, scenario.radio, scenario.seed, path)
     selector = _Selector(basin, path.parent)
     _add_motes(scenario, basin, selector, path)
@@ -100,9 +107,10 @@ def _resolve(scenario: Scenario, path: Path, protocol: str) -> ResolvedScenario:
         start_unix_s=_start(scenario, path),
         board=scenario.radio.board,
     ).on_radio(scenario.radio.model, scenario.radio.link_layer, f"{path}: ")
+    resolved = resolved.on_radio(radio, link_layer)
     gateways = (GatewayRow(one.mote, one.uplink_bytes_per_hour) for one in scenario.gateway)
     resolved = resolved.with_gateways(gateways, f"{path}: gateway: ")
-    check_settings(survey := resolved.survey(protocol, b""), f"{path}: ")
+    check_settings(survey := resolved.survey(protocol, b""), f"{path}: ", is_trial=True)
     for change in (flight.change for flight in flights if flight.change):
         try:
             survey = resized(survey, change)

@@ -335,7 +335,7 @@ class LiveMesh:
         run = self.run
         if protocol is not None:
             check_protocol(protocol)
-        scenario = load_scenario(scenario_path, protocol or DEFAULT_PROTOCOL).on_radio(radio)
+        scenario = load_scenario(scenario_path, protocol or DEFAULT_PROTOCOL, radio)
         scenario.require_no_upkeep("a live mesh")
         scenario = scenario.with_gateways(map(GatewayRow, gateways), "--gateway: ")
         scenario = replace(

@@ -1,4 +1,4 @@
-"""A running survey can be changed only to a rate that a new one could have."""
+"""A survey is given only a rate that its motes can seal, when it is made and when it is changed."""
 
 from dataclasses import replace
 from random import Random
@@ -12,6 +12,9 @@ from frostline.formats.survey import Survey
 from frostline.formats.visit import Sizing
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.settings import is_accepted, last_that, shaped_to_grow
+from frostline.sim.scenario.resolve import load_scenario
+from tests.support.mote.sites import grid, in_turn, offered, play_site, share_within
+from tests.support.stub_motes import write_toy
 
 
 def site(motes, quorum, k, record_bytes):
@@ -49,3 +52,26 @@ def test_such_a_change_stands_if_an_earlier_release_has_made_it():
     changed = sizings.applied_to(shaped_to_grow(site(8, 4, 1_400, 12)))
     assert sizing_of(changed)[:3] == (6, 1_400, 64)
     assert resized(changed, Sizing(7, 0, 0)).window_hours == 7
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("seed", range(4))
+def test_the_highest_rate_of_a_small_site_seals_in_time_on_links_that_lose_three_frames_in_ten(
+    tmp_path, seed
+):
+    rng = Random(seed)
+    motes, record_bytes = rng.randint(10, 30), rng.choice([28, 64])
+    quorum = -(-motes // 2)
+    k = last_that(1, 5_000, lambda k: is_accepted(site(motes, quorum, k, record_bytes)))
+    survey = {"k": k, "quorum": quorum, "holders": 3, "window_hours": 6, "flash_bytes": 8 << 20}
+    rows = in_turn(range(motes), k, 0, 5)
+    run = play_site(tmp_path, grid(motes, 0.7), rows, "ideal", record_bytes, hours=5, seed=seed, **survey)
+    assert share_within(90, offered(run, 0, 3.5)) >= 0.99
+
+
+def test_a_scenarios_rate_is_judged_on_the_radio_that_will_play_it(tmp_path):
+    survey = {"k": 3_000, "quorum": 50, "holders": 8, "record_bytes": 28, "flash_bytes": 4 << 20}
+    scenario = write_toy(tmp_path, motes=100, neighbours=10, **survey)
+    assert load_scenario(scenario, radio="board").board
+    with pytest.raises(UserError, match="2000 or less"):
+        load_scenario(scenario)
