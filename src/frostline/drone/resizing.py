@@ -43,8 +43,8 @@ def describe_sizing(sizing: Sizing) -> str:
 def resized(survey: Survey, wanted: Sizing, is_made: bool = False) -> Survey:
     """The survey with at least that sizing. Raises `UserError` if its motes could not seal or hold it.
 
-    A sizing that `is_made` already may be on motes, and may have been accepted by an earlier release. So it is
-    checked only if it must be put together with another.
+    A sizing that `is_made` already may be on motes, and may have been accepted by an earlier release. So it
+    is checked only if it must be put together with another.
     """
     if sizing_of(survey).covers(wanted):
         return survey

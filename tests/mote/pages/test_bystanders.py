@@ -1,6 +1,6 @@
 """What one sensor marks, or what was offered earlier, makes no other reading late.
 
-A site is played twice, without the disturbance and with it, so that a site that is merely too poor shows as such.
+A site is played twice, without the disturbance and with it, to show that the site itself is good enough.
 """
 
 from math import inf
@@ -17,7 +17,7 @@ SOUND = range(9)
 @pytest.mark.long
 @pytest.mark.parametrize("seed", range(4))
 def test_urgent_sensors_behind_a_poor_link_make_no_other_reading_late(tmp_path, seed):
-    """Mote 9 has one poor link to the nine sound motes. Any further sensor has a good link to mote 9 alone."""
+    """Mote 9 has one poor link to the nine sound motes. A second sensor hears only mote 9."""
     rng = Random(seed)
     sensors = [9, 10][: 1 + seed % 2]
     k, out, back = (450, 0.55, 0.55) if seed < 3 else (120, 0.9, 0.2)
