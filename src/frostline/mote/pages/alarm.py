@@ -8,6 +8,7 @@ asked.py stops such rounds for a while if one goes badly. journal/urgent-reading
 from collections.abc import Callable
 from typing import Final
 
+from frostline.formats.limits import HOUR_S
 from frostline.formats.waves import Wave
 from frostline.mote.pages.context import Context
 from frostline.mote.pages.stakes import URGENT_CROSSINGS, Stakes
@@ -41,6 +42,7 @@ class Alarm:
         self._most = -1  # readings that recent turns took, or -1 before the first whole period of this boot
         self._turn = 0  # the last to which the mote offered its readings
         self._page = b""  # that has an urgent reading of the mote's, until it is seen to be decided
+        self._urgent_s = -HOUR_S  # when the mote accepted its last urgent reading
         self._is_retry = False  # the turn that the mote wants, of one that failed
 
     def note_reading(self, is_urgent: bool) -> None:
@@ -48,8 +50,10 @@ class Alarm:
         self._readings, self._first_s = self._readings + 1, self._first_s if self._readings else now_s
         has_surged = 0 <= 2 * self._most < self._readings - _SURGE_READINGS
         if is_urgent:
-            self._want(_URGENT)
-            self._is_retry = False
+            is_in_a_stream, self._urgent_s = now_s < self._urgent_s + HOUR_S, now_s
+            if not (is_in_a_stream and self._mote.asked.is_wary(now_s)):
+                self._want(_URGENT)
+                self._is_retry = False
         elif has_surged and now_s >= self._first_s + _SURGE_S and not self._timetable.forecast.period_s:
             self._want(_SURGE)
 
@@ -75,7 +79,7 @@ class Alarm:
         outcome, self._page = self._stakes.outcome_of(self._page), b""
         has_failed = not outcome or (not outcome.is_sealed and bool(self._timetable.forecast.can_seal))
         if has_failed:
-            self._timetable.asked.note_failure(self._turn)
+            self._mote.asked.note_failure(self._turn)
         if has_failed and self._cause != _URGENT:
             self._is_retry = True
             self._want(_URGENT)
@@ -106,7 +110,7 @@ class Alarm:
             mote.timers.after(wait_s + self._election_s(), self._look)
         elif is_recent and not timetable.has_terms:
             mote.timers.after(_LOOK_EVERY_S, self._look)
-        elif rest_s := timetable.asked.rest_s(mote.now_s(), self._is_retry and self._cause == _URGENT):
+        elif rest_s := mote.asked.rest_s(mote.now_s(), self._is_retry and self._cause == _URGENT):
             mote.timers.after(rest_s + self._election_s(), self._look)
         elif timetable.may_ask() and self._has_flash() and not mote.radio.budget.is_nearly_spent:
             self._start_turn()
@@ -114,6 +118,6 @@ class Alarm:
     def _has_flash(self) -> bool:
         """Whether the flash has room for the turn that this mote wants. A lone alarm takes next to none."""
         mote = self._mote
-        if self._cause == _URGENT and self._timetable.asked.is_first(mote.now_s()):
+        if self._cause == _URGENT and mote.asked.is_first(mote.now_s()):
             return mote.state.store.spare_bytes() > 0
         return mote.pace.has_spare_flash()

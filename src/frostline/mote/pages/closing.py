@@ -38,6 +38,7 @@ from frostline.formats.waves import (
 )
 from frostline.mote import thin_bound
 from frostline.mote.events import Obstacle
+from frostline.mote.pages.asked import is_extra
 from frostline.mote.pages.backlog import admit
 from frostline.mote.pages.branch import Branch
 from frostline.mote.pages.context import Context, whole_pieces
@@ -248,10 +249,7 @@ class Closing:
         if self._mote.is_busy and self.can_seal:
             self._admit(terms.forecast, min(self._page_readings, batches * each), period_s)
         terms.forecast.is_strained, terms.forecast.whole = int(self._lacks_frames()), self._whole()
-        paced_s = self._announced_s if (is_tight := self._is_tight()) else self._paced_s(cargo)
-        terms.forecast.is_strained |= is_tight and branch.wave.forecast.is_asked
-        if paced_s < self._mote.period_s and not is_tight:
-            terms.forecast.period_s = paced_s
+        paced_s = self._set_pace(terms.forecast, cargo)
         terms.sooner_s, terms.tag = self._announced_s - min(period_s, paced_s), branch.wave.name[-TAG_BYTES:]
         terms.heirs = [one % PLACES_MAX for one in reversed(branch.candidates())]
         terms.earning, terms.visited_s = self._sums[EARNING], branch.visited_s
@@ -411,25 +409,32 @@ class Closing:
         wanted = max(2 * len(self._branch.cargo), self._page_readings // _STRAINED_SHARE)
         return self._is_crowded or self._is_foggy() or self._affords() < min(wanted, self._page_readings)
 
-    def _is_tight(self) -> bool:
-        """Whether some relay has no frames for extra rounds that the load of readings does not call for.
+    def _set_pace(self, forecast: Forecast, cargo: list[bytes]) -> int:
+        """Return the seconds until the next round that the readings call for. `forecast` gets a short period.
 
         However small its page, each round costs a relay calls and reports, and many on a poor link. So rounds
         for urgent readings must stop while it still has the frames for a few scheduled ones.
         """
-        most = 2 * self._mote.page_weight // CARGO_BYTES  # that any relay says
-        is_short = self._branch.affords() < min(_TIGHT_READINGS, most)
-        return is_short and not self._mote.pace.is_far_over_k(self._sums[EARNING])
+        mote = self._mote
+        most = 2 * mote.page_weight // CARGO_BYTES  # that any relay says
+        is_tight = self._branch.affords() < min(_TIGHT_READINGS, most)
+        is_wary = is_tight or mote.asked.is_wary(mote.now_s())
+        ages = [age_minutes(one) for one in cargo if fresh_in([one])]
+        load = Load(self._sums[EARNING], ages, urgent_in(cargo), self._lacks_frames())
+        if is_wary and not mote.pace.is_surging(self._branch.wave.forecast, load):
+            forecast.is_strained |= is_tight and is_extra(self._branch.wave)
+            return self._announced_s
+        if (paced_s := self._paced_s(cargo, load)) < mote.period_s:
+            forecast.period_s = paced_s
+        return paced_s
 
-    def _paced_s(self, cargo: list[bytes]) -> int:
+    def _paced_s(self, cargo: list[bytes], load: Load) -> int:
         """The seconds until the next round that the present load of readings calls for.
 
         Each round takes frames, so a mesh that is short of frames slows down.
         """
         if not cargo or self._is_crowded or self._is_foggy() or 2 * self._affords() < len(self._branch.cargo):
             return self._announced_s
-        ages = [age_minutes(one) for one in cargo if fresh_in([one])]
-        load = Load(self._sums[EARNING], ages, urgent_in(cargo), self._lacks_frames())
         return min(self._mote.pace.period_s(self._branch.wave.forecast, load), self._announced_s)
 
     def _sooner_s(self, taken: int) -> int:

@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Final
 from frostline.formats.cargo import usual_weight
 from frostline.formats.limits import HOUR_S
 from frostline.formats.share import WIDTH_BYTES_MAX
+from frostline.mote.pages.asked import AskedRounds
 from frostline.mote.pages.pace import USUAL_PERCENT, Pace
 from frostline.mote.pages.page import BATCHES_MAX, SUMS_BYTES_MAX
 from frostline.mote.pages.standstill import Standstill
@@ -75,6 +76,7 @@ class Context:
         self.telemetry = parts.telemetry
         self.give_up_id = parts.give_up_id
         self.standstill = Standstill(parts.state.clock, parts.radio.budget)
+        self.asked = AskedRounds()
         self.gateway_wants: Callable[[bytes], int] = lambda _: 0  # of the round with that name, for itself
         self.gateway_misses: Callable[[int], int] = lambda _: -1  # before that turn. Others have no page
         self.resize(parts, period_s)

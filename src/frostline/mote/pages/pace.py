@@ -107,11 +107,10 @@ class Pace:
 
     def period_s(self, last: "Forecast", load: Load) -> int:
         """The seconds until the next round that `load` calls for, given the `last` round's forecast."""
-        # A reading counts as new in the first wave that it is offered to, which may have been a rival's.
-        new = max(load.readings, len([age for age in load.ages if 60 * age <= self.elapsed_s]))
+        new = self._new_in(load)
         if load.urgent > (not last.period_s) and not load.is_strained:
             wanted_s = self._shortest_s
-        elif self._is_heavy(new, sorted(load.ages) or [0], bool(last.period_s)):
+        elif self._is_heavy(last, load):
             readings = self._readings_per_hour * self._usual_s // HOUR_S
             if load.is_strained:  # full pages take the fewest frames
                 readings = max(readings, self._page_readings * USUAL_PERCENT // 100)
@@ -120,16 +119,19 @@ class Pace:
             return self._usual_s
         return wanted_s if self.has_spare_flash() else self._usual_s
 
-    def is_far_over_k(self, new: int) -> bool:
-        """Whether so many `new` readings since the last round are over twice k, and not by chance."""
+    def _new_in(self, load: Load) -> int:
+        # A reading counts as new in the first wave that it is offered to, which may have been a rival's.
+        return max(load.readings, len([age for age in load.ages if 60 * age <= self.elapsed_s]))
+
+    def is_surging(self, last: "Forecast", load: Load) -> bool:
+        """Whether enough readings have come since the `last` round to call for a short period."""
+        new = self._new_in(load)
         usual = self._readings_per_hour * self.elapsed_s  # times the seconds of an hour
+        if last.period_s:
+            return bool(usual) and 100 * new * HOUR_S > _STILL_HEAVY_PERCENT * usual
         return bool(usual) and 100 * (new - _CHANCE_READINGS) * HOUR_S > _HEAVY_PERCENT * usual
 
-    def _is_heavy(self, new: int, ages: list[int], was_heavy: bool) -> bool:
-        if not self.elapsed_s:
-            return False
-        usual = self._readings_per_hour * self.elapsed_s  # times the seconds of an hour
-        if was_heavy:
-            return 100 * new * HOUR_S > _STILL_HEAVY_PERCENT * usual
+    def _is_heavy(self, last: "Forecast", load: Load) -> bool:
+        ages = sorted(load.ages) or [0]
         is_lasting = ages[3 * len(ages) // 4] - ages[len(ages) // 4] >= _SPREAD_MINUTES
-        return is_lasting and self.is_far_over_k(new)
+        return self.is_surging(last, load) and (is_lasting or bool(last.period_s))

@@ -14,7 +14,6 @@ from typing import Final
 
 from frostline.formats.marks import PLACES_MAX
 from frostline.formats.waves import CERTAIN, Forecast, Terms, Wave
-from frostline.mote.pages.asked import AskedRounds
 from frostline.mote.pages.callers import Callers
 from frostline.mote.pages.context import PERIOD_MAX_S, Context
 from frostline.mote.pages.courier import AWAKE_S
@@ -72,7 +71,6 @@ class Timetable:
             self.forecast.fresh = min(CERTAIN * mote.page_readings // mote.config.deployed, CERTAIN)
         self.new_readings = 0  # that the whole mesh offered, by the last terms
         self.callers = Callers()
-        self.asked = AskedRounds()
         self.precedence = 0  # that its own wave would have
         self.is_heir = False
         self.is_early = False  # the turn that it is starting
@@ -125,7 +123,7 @@ class Timetable:
         mote = self._mote
         if wave.turn != self.turn:
             self.callers.note_turn(mote.now_s())
-            self.asked.note_turn(wave, mote.now_s())
+            mote.asked.note_turn(wave, mote.now_s())
             self._is_overdue = mote.now_s() > self.due_s + mote.period_s // 2
             soonest_s = (
                 mote.pace.joined_s + mote.crossing_s // 4 if wave.forecast.is_asked else self._soonest_s
@@ -185,7 +183,7 @@ class Timetable:
         mote, forecast = self._mote, terms.forecast
         self.is_new = False
         self.callers.note_terms(wave.name)
-        self.asked.note_terms(wave, terms)
+        mote.asked.note_terms(wave, terms, mote.now_s())
         lacks_motes = forecast.reach < mote.roster.size() // mote.config.stripes
         if forecast.can_seal or not lacks_motes:  # with all present there is nobody to search for
             mote.radio.layer.note_connected(lacks_motes)
