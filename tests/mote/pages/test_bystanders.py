@@ -83,8 +83,8 @@ def test_readings_become_held_once_a_neighbour_that_was_down_is_back(tmp_path, q
     ]
     survey = {"k": 120, "quorum": quorum, "holders": holders, "window_hours": 12}
     run = play_site(
-        tmp_path, clique(range(2 * alive)), in_turn([0], 114, 0, 9), hours=9, fault=faults, **survey
+        tmp_path, clique(range(2 * alive)), in_turn([0], 114, 0, 11), hours=11, fault=faults, **survey
     )
     assert not any(one.sealed_at_s for one in run.ledger)
-    assert all(one.outcome == "accepted" for one in offered(run, 6.5, 9))
-    assert all(one.held_at_s for one in offered(run, 0, 8) if one.outcome == "accepted")
+    assert all(one.outcome == "accepted" for one in offered(run, 6.5, 11))
+    assert all(one.held_at_s for one in offered(run, 0, 10) if one.outcome == "accepted")
