@@ -49,14 +49,14 @@ def test_an_urgent_sensor_that_lacks_the_held_pages_does_not_keep_them_from_seal
         assert sum(at_s < 13.7 * HOUR_S for at_s in sealed_s) >= 0.99 * len(sealed_s), urgent
 
 
-@pytest.mark.long
-@pytest.mark.parametrize(("seed", "times", "spell"), [(0, 1.9, 11), (1, 1.6, 14), (2, 1.9, 26), (3, 3, 11)])
+@pytest.mark.longest
+@pytest.mark.parametrize(("seed", "times", "spell"), [(0, 1.9, 38), (1, 1.7, 44), (2, 3, 38)])
 def test_an_earlier_overload_makes_no_reading_late(tmp_path, seed, times, spell):
     """The window nearly fills the flash. The hour in which the overload ends is over k, and is not judged."""
-    rng, k, hours = Random(seed), 200, spell + 9
-    usual = [(rng.uniform(spell, hours), rng.randrange(6), 0) for _ in range(9 * k * 9 // 10)]
+    rng, k, hours = Random(seed), 66, spell + 16
+    usual = [(rng.uniform(spell, hours), rng.randrange(6), 0) for _ in range(16 * k * 9 // 10)]
     season = {"hours": hours, "seed": seed, "flight": [{"at": 0.1}, {"at": spell / 2}, {"at": spell}]}
-    survey = {"k": k, "quorum": 4, "holders": 2, "window_hours": 15}
+    survey = {"k": k, "quorum": 4, "holders": 2, "window_hours": 48}
     for load in 0.9, times:
         rows = in_turn(range(6), load * k, 0, spell) + usual
         run = play_site(tmp_path / str(load), clique(range(6)), rows, **season, **survey)
