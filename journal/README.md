@@ -88,6 +88,7 @@ Of designs that have been replaced:
 - [Why small sites carried so little](small-sites-at-speed.md)
 - [Rounds that follow the load](rounds-follow-the-load.md)
 - [Urgent readings](urgent-readings.md)
+- [When extra rounds must stop](extra-rounds.md)
 
 Of designs that have been replaced:
 

@@ -28,10 +28,10 @@ Each cell is one run of six hours on a grid, where a mote hears the eight around
 | 25, 13, 64 | 861 | 68.5% | 650 | 548 |
 | 25, 13, 28 | 1,637 | 71.1% | 1,391 | 1,042 |
 | 40, 20, 64 | 1,000 | 67.9% | 700 | 631 |
-| 64, 32, 28 | 2,000 | 77.6% | 1,400 | 1,470 |
-| 100, 50, 64 | 1,052 | 97.8% | 736 | 842 |
+| 64, 32, 28 | 2,000 | 77.6% | 1,470 | 1,470 |
+| 100, 50, 64 | 1,052 | 97.8% | 842 | 842 |
 
-The last two limits lie between a rate that kept up and one that did not. The board kept up at its limits in five such runs of 12 to 64 motes, so those stay.
+The board kept up at its limits in such runs of 12, 25, 40 and 64 motes, so those stay.
 
 ## What is still open
 Promise 7 counts links that lose half of their frames. On those, 25 motes whose radios are always on sealed only 57% in time at 300 readings an hour. The board kept up with 430, and not with 650. Limits so low would refuse most busy sites, so the round must first waste fewer frames on such links, as for S1.

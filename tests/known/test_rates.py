@@ -24,6 +24,18 @@ def test_the_highest_rate_of_a_small_site_seals_in_time_on_links_that_lose_half_
         assert share_within(90, offered(run, 0, 3.5)) >= 0.99
 
 
+@known_bug("S1")
+def test_a_relay_that_spends_its_frames_on_poor_links_makes_no_other_motes_readings_late(tmp_path):
+    """Motes 9 to 11 each have one poor link to the nine sound motes, and a seal needs none of them."""
+    edges = (9, 0), (10, 0), (11, 1)
+    links = clique(range(9)) + [link for a, b in edges for link in ((a, b, 0.6), (b, a, 0.4))]
+    rows = in_turn(range(9), 280, 1.2, 8) + in_turn(range(9, 12), 18, 1.2, 8)
+    survey = {"k": 300, "quorum": 6, "holders": 3, "window_hours": 24, "flash_bytes": 1 << 20}
+    runs = [play_site(tmp_path / str(seed), links, rows, hours=8, seed=seed, **survey) for seed in (1, 2, 3)]
+    with promised():
+        assert min(share_within(90, offered(run, 0, 6.5, range(9))) for run in runs) >= 0.99
+
+
 @known_bug("S87")
 def test_a_surge_seals_in_minutes_with_a_small_quorum(tmp_path):
     rows = in_turn(range(6), 36, 0, 1) + in_turn(range(6), 1_100, 1, 3.3)

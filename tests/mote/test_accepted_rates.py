@@ -56,9 +56,7 @@ def test_such_a_change_stands_if_an_earlier_release_has_made_it():
 
 @pytest.mark.long
 @pytest.mark.parametrize("seed", range(4))
-def test_the_highest_rate_of_a_small_site_seals_in_time_on_lossy_links(
-    tmp_path, seed
-):
+def test_the_highest_rate_of_a_small_site_seals_in_time_on_lossy_links(tmp_path, seed):
     rng = Random(seed)
     motes, record_bytes = rng.randint(10, 30), rng.choice([28, 64])
     quorum = -(-motes // 2)

@@ -74,7 +74,7 @@ class Source:
         self._has_spent_number = False  # on a reading that it refused, and may have kept
         self._has_refused = False  # since the last reading
         self._unspent = 0  # refusals. Each leaves room for an old reading, or a full source would stay so
-        self._refusals = Refusals(state, telemetry)
+        self.refusal_count = self._refusals = Refusals(state, telemetry)
         self._spreading = Spreading(store, config.quorum, config.holders, config.stripes)
         self._sent_until = self._spreading.until  # the pending before this have been in a round
         self._counted_until = self._readings.stream.end  # and those from here on are yet to earn their room
