@@ -7,7 +7,10 @@ Fourteen motes were split into ten and four, with a gateway on each side. For se
 With two small sides, the webhook got `sealing_stopped` and a false `sealing_again` at every round, which made 30 messages in six hours.
 
 ## The cause
-`is_sealing` in `office/presence.py` pools the rounds of all gateways, and counts only the failures since the newest seal of any of them. A mote is `heard` if any gateway has it, and nothing notices that two gateways have no mote in common.
+The office pooled the rounds of all gateways, and counted only the failures since the newest seal of any of them. A mote is `heard` if any gateway has it, and nothing notices that two gateways have no mote in common.
+
+## The fix
+Each gateway's failed rounds are counted by themselves. Another gateway's later seal makes one good only if that round had at least half of its motes. The alarm ends once that holds for every gateway that raised it.
 
 ## The test
-`tests/known/test_unsaid_by_the_office.py` gives the office the news of two sides, and of three.
+`tests/office/test_alarms.py` gives the office the news of two sides, and of three.

@@ -110,13 +110,16 @@ def test_an_item_never_grows_younger_when_the_clock_goes_back(options):
         return GatewayService(5, options, lambda: clock.wall_s, lambda: clock.steady_s, 1)
 
     service = boot()
-    service.keep([news(0, [1], age_s=100)])
+    service.keep([TakenBatch(100, 1, 1, 0, 0, b"taken"), news(0, [1], age_s=50)])
     clock.wall_s, clock.steady_s = 10_000, 600
     assert service.status()["oldest_age_s"] == 700
     service.keep([news(700, [1])])
     clock.wall_s, clock.steady_s = -(10**9), 5  # it boots in 1970
     service = boot()
     assert service.status()["oldest_age_s"] == 700
+    assert [type(one.item(0)) for one in service._disk.next_to_send(0, 999)] == [
+        TakenBatch
+    ]  # and no old news
     clock.wall_s = 60_000  # and learns the time
     assert service.status()["oldest_age_s"] == 10_100
 

@@ -33,3 +33,19 @@ def test_a_region_is_named_within_an_hour_although_the_rounds_are_slow():
     assert sorted(named_at) == list(FALLEN)
     with promised():
         assert max(named_at.values()) <= FELL_AT_MINUTE + 60
+
+
+@known_bug("O8")
+def test_living_motes_that_a_storm_keeps_out_of_two_rounds_are_not_called_silent():
+    office, silent = Office(SURVEY), set()
+    for minute in range(200):
+        outcomes = [office.tick(60 * minute)]
+        if minute % 27 == 0:
+            is_stormy = minute in (81, 108)
+            heard = range(FALLEN.start if is_stormy else SURVEY.motes)
+            item = news(60 * minute, heard, 0, uplink.SEALED, is_stormy=int(is_stormy))
+            outcomes.append(office.take(0, upload(0, item), 60 * minute))
+        silent |= {mote for one in outcomes for _, mote, state in one.changes if state == State.silent.name}
+    assert set(office.memory.states) == {State.heard}
+    with promised():
+        assert not silent

@@ -46,11 +46,21 @@ def play(office, rounds, ticks_until=10.0, **how):
     office.gateway(0)
     with closing(Store(office.archive, office.survey)) as store:
         service = Service(Office(office.survey, store.memory()), store, lambda: now_s, lambda: [0])
-        for hour, heard in rounds.items():
+        now_s = max(service.office.memory.at_s, 0)
+
+        def tick_until(hour):
+            nonlocal now_s
+            while now_s < hour * HOUR_S - 100:  # as the daemon does, which would otherwise seem paused
+                now_s += 100
+                service.tick()
             now_s = hour * HOUR_S
+
+        for hour, heard in rounds.items():
+            tick_until(hour)
             readings = [office.profile(mote, now_s - 600, hour, -mote, None) for mote in heard]
             service.take(0, upload(0, news(now_s, heard, **how), batch(office.survey, readings)))
-        now_s, service._saved_real_s = ticks_until * HOUR_S, 0
+        tick_until(ticks_until)
+        service._saved_real_s = 0
         service.tick()
 
 

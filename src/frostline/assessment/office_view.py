@@ -31,6 +31,7 @@ class GatewayNews(NamedTuple):
     lost_batches: int = 0
     is_disk_full: bool = False
     false_batches: int = 0
+    is_overdue: bool = False  # it has not called although the office was running, which is an alarm
 
 
 class Publishing(NamedTuple):
@@ -111,7 +112,7 @@ class OfficeView:
         self.known_at = max((at for at in self.heard_at if at is not None), default=None)
         self.is_sealing = False if memory.has_stopped_sealing else memory.is_sealing
         self.sealed_at = None if (sealed_s := core.last_sealed_s(memory)) is None else sealed_s / HOUR_S
-        self.gateways = [_news_of(mote, memory.gateways.get(mote)) for mote in sorted(file.admitted)]
+        self.gateways = [_news_of(mote, memory.gateways.get(mote), now_s) for mote in sorted(file.admitted)]
         watched = [
             mote
             for mote, at in enumerate(self.heard_at)
@@ -124,6 +125,7 @@ class OfficeView:
         # These were silent or out of reach when last known. Of the others, only their gateway is not heard.
         self.lost = self._together([mote for mote in unknown if memory.named[mote]])
         self.unknown = unknown
+        self.alarmed = {mote for one in memory.alarms or () for mote in one.motes}  # in an open alarm
 
     def _together(self, motes: list[int]) -> list[Loss]:
         """Group the motes by when they were last heard, with the latest group first."""
@@ -137,12 +139,14 @@ class OfficeView:
         return [Loss(sorted(one.motes), one.heard_at) for one in losses]
 
 
-def _news_of(mote: int, known: core.Gateway | None) -> GatewayNews:
+def _news_of(mote: int, known: core.Gateway | None, now_s: float) -> GatewayNews:
     if known is None:
         return GatewayNews(mote, None, False)
     told = known.heartbeat
     figures = told.waiting_bytes, told.lost_batches, bool(told.is_disk_full), known.false_batches
-    return GatewayNews(mote, known.called_s / HOUR_S, known.is_heard, *figures)
+    return GatewayNews(
+        mote, known.called_s / HOUR_S, known.has_called_lately(now_s), *figures, not known.is_heard
+    )
 
 
 def _hour_of(at_s: float) -> float | None:

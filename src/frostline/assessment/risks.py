@@ -14,7 +14,6 @@ from frostline.assessment.wording import counted, some_of
 from frostline.drone.coverage import name_spans
 from frostline.formats.dates import minute_of
 from frostline.office.alarms import name_motes
-from frostline.office.core import region_motes
 from frostline.sites.gaps import Gap, may_lack_more
 
 _LOSSES_MAX = 4  # that are told, of the times at which motes fell silent
@@ -139,7 +138,7 @@ def _of_the_mesh(view: View, outlook: Outlook) -> Iterator[Risk]:
 def _of_the_silent(view: View) -> Iterator[Risk]:
     """The risks of motes that the office no longer hears, with a line for each group that fell together.
 
-    A few such motes are a risk, and a region is an alarm.
+    A few such motes are a risk. Those of one of the office's open alarms are an alarm here too.
     """
     if not (office := view.office):
         return
@@ -154,7 +153,7 @@ def _of_the_silent(view: View) -> Iterator[Risk]:
             ]
             if others := len(losses) - len(lines):
                 lines.append(f"Others fell at {counted(others, 'more time')}")
-            is_a_region = count >= region_motes(len(office.states))
+            is_a_region = any(not office.alarmed.isdisjoint(one.motes) for one in losses)
             alarms = [f"{kind.replace('_', ' ').upper()}: {line}" for line in lines if is_a_region]
             headline = f"{counted(count, 'mote')} {'are' if count > 1 else 'is'} {words}"
             yield Risk(kind, headline, [f"{line}." for line in lines], alarms)
@@ -180,7 +179,7 @@ def _of_the_office(view: View) -> Iterator[Risk]:
     unheard = [
         f"gateway {label(one.mote)} was {_last_heard(view, one.called_at)}"
         for one in office.gateways
-        if not one.is_heard and one.called_at is not None
+        if one.is_overdue or (not one.is_heard and one.called_at is not None and not office.is_running)
     ]
     yield from risk("gateway_unheard", f"{counted(len(unheard), 'gateway')} not heard", "NOT HEARD", unheard)
     full = [

@@ -342,6 +342,15 @@ class Disk:
             if self._note() and self.trouble:
                 self.keep([], now_s)
 
+    def forget_news(self) -> None:
+        """Delete all news of rounds, as at a boot. After an outage of unknown length, so are their ages."""
+        with self._lock:
+            rows = []
+            with suppress(OSError), self._transaction("DEFERRED") as db:
+                rows = db.execute("SELECT id FROM items WHERE kind = ?", (_NEWS,)).fetchall()
+            if rows:
+                self.forget([Kept(row, _NEWS, 0, b"") for (row,) in rows], self.state().latest_s)
+
     def state(self) -> State:
         with self._lock:
             with suppress(OSError), self._transaction("DEFERRED") as db:

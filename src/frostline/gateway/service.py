@@ -67,6 +67,7 @@ class GatewayService:
             ) from error
         self._renew_s = -inf  # by the steady clock: when a damaged file may next be renewed
         self._renew_if_damaged()
+        self._disk.forget_news()
         self._lead_s = max(self._lead_s, self._disk.state().latest_s - steady_s())
         limit, client = options.bytes_per_hour, self._client
         self._uploader = Uploader(mote, self._disk, client, limit, client.most_bytes)

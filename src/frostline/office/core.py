@@ -22,10 +22,10 @@ from frostline.formats.batch_check import unpack_batch
 from frostline.formats.reading import source_of
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.formats.uplink import HEARTBEAT_S, Heartbeat, TakenBatch, Upload, parse_upload
-from frostline.formats.waves import REGION_MOTES
-from frostline.office import presence
-from frostline.office.alarms import Event, Kind
-from frostline.office.presence import Mask, State, Witness
+from frostline.office import open_alarms, presence
+from frostline.office.alarms import Event
+from frostline.office.open_alarms import Alarm, region_motes
+from frostline.office.presence import NEWS_LASTS_S, State, Witness
 
 UNHEARD_AFTER_S = 2 * HEARTBEAT_S + 300  # so that one call which fails raises no alarm
 # Each false batch is a guess at a MAC, and is slow to check. A captured mote's radio carries about so many.
@@ -33,6 +33,7 @@ FALSE_BATCHES_PER_HOUR = 200
 OWN_READINGS_PER_HOUR = 12_000  # that it can sign itself, and so forge. No mesh carries more
 _NEWS_MAX = 1_000  # the newest of an upload. Older news says nothing of the present
 _SET_BACK_S = 300  # a smaller step of the office's clock only delays an alarm
+_TICK_S_MAX = 300  # of a longer pause between two ticks, the office was not running for the rest
 _DISKS_KEPT = 16  # of a gateway
 
 
@@ -62,7 +63,11 @@ class Gateway(Struct):
     numbers: dict[int, int] = {}  # by disk: of its last upload
     witness: Witness = field(default_factory=Witness)
     false_batches: int = 0  # in all the uploads that were taken
-    is_heard: bool = True
+    is_heard: bool = True  # false while its alarm is open
+    unwatched_s: float = 0  # for which the office has not been running, since that last upload
+
+    def has_called_lately(self, now_s: float) -> bool:
+        return now_s - self.called_s <= UNHEARD_AFTER_S
 
 
 class Memory(Struct):
@@ -73,7 +78,9 @@ class Memory(Struct):
     states: bytes = b""  # a `State` for each mote
     named: bytes = b""  # for each mote: 1 from an event that named it as lost, until it is heard again
     is_sealing: bool | None = None
-    has_stopped_sealing: bool = False  # from that alarm, until a round seals
+    has_stopped_sealing: bool = False  # from that alarm, until it ends
+    stalled: list[int] = []  # the gateways whose rounds raised that alarm, until their motes seal
+    alarms: list[Alarm] | None = None  # the open ones of motes. Release 0.6.0 kept only `named`
     forgiven_s: dict[int, float] = {}  # by gateway: when its penalty for false batches will have worn off
 
 
@@ -106,7 +113,10 @@ class Office:
 
     def __init__(self, survey: Survey, memory: Memory | None = None) -> None:
         self.survey = survey
-        self.memory = memory or Memory()
+        self.memory = memory = memory or Memory()
+        if memory.alarms is None:
+            named = np.flatnonzero(np.frombuffer(memory.named, bool)).tolist()
+            memory.alarms = [Alarm("silent_region", named)] * (len(named) >= region_motes(survey.motes))
         self._forgiven_s = dict(self.memory.forgiven_s)  # which `check` changes, though it changes no memory
 
     def take(self, gateway: int, raw: bytes, now_s: float) -> Outcome:
@@ -134,12 +144,15 @@ class Office:
         self._charge(gateway, own * HOUR_S / OWN_READINGS_PER_HOUR, now_s)
         return Checked(upload, list(dict.fromkeys(readings)), false_batches)
 
-    def accept(self, checked: Checked, now_s: float) -> Outcome:
-        """Add a checked upload to the memory, and return what follows. This is the quick half of `take`."""
-        heartbeat, events = checked.upload.heartbeat, []
+    def accept(self, checked: Checked, now_s: float, sent_s: float = inf) -> Outcome:
+        """Add a checked upload to the memory, and return what follows. This is the quick half of `take`.
+
+        `sent_s` is the earliest that it can have been sent, if it may have waited for the office.
+        """
+        heartbeat, events, sent_s = checked.upload.heartbeat, [], min(sent_s, now_s)
         self._require_new(heartbeat)
         self._follow_clock(now_s)
-        first = Gateway(now_s, Heartbeat(heartbeat.gateway, heartbeat.disk, 0))
+        first = Gateway(sent_s, Heartbeat(heartbeat.gateway, heartbeat.disk, 0))
         known = self.memory.gateways.setdefault(heartbeat.gateway, first)
         if heartbeat.is_disk_full and not known.heartbeat.is_disk_full:
             events.append(Event("gateway_disk_full", now_s, (heartbeat.gateway,)))
@@ -147,12 +160,14 @@ class Office:
             events.append(Event("false_readings", now_s, (heartbeat.gateway,)))
         known.numbers.pop(heartbeat.disk, None)
         known.numbers = dict([*known.numbers.items(), (heartbeat.disk, heartbeat.number)][-_DISKS_KEPT:])
-        known.called_s, known.heartbeat = now_s, heartbeat
+        sent_s = max(sent_s, known.called_s)
+        known.witness.note_call(known.called_s, sent_s)
+        known.called_s, known.heartbeat, known.unwatched_s = sent_s, heartbeat, now_s - sent_s
         known.false_batches += checked.false_batches
         for news in sorted(checked.upload.news)[:_NEWS_MAX]:
-            known.witness.note(news, now_s, self.survey)
+            known.witness.note(news, sent_s, self.survey)
         if checked.upload.news or checked.upload.batches or not heartbeat.waiting_bytes:
-            known.witness.told_s = now_s  # since recent news goes before all else
+            known.witness.told_s = sent_s  # since recent news goes before all else
         later = self.tick(now_s)
         return Outcome(checked.readings, later.changes, events + later.events)
 
@@ -161,21 +176,23 @@ class Office:
         memory, motes = self.memory, self.survey.motes
         self._follow_clock(now_s)
         events = list(self._events_of_gateways(now_s))
-        current = [one.witness for one in memory.gateways.values() if one.is_heard]
-        others = [one.witness for one in memory.gateways.values() if not one.is_heard]
-        states, is_cut_off = presence.states(self.survey, current, others, now_s)
+        current = {mote: one.witness for mote, one in memory.gateways.items() if one.has_called_lately(now_s)}
+        others = [one.witness for mote, one in memory.gateways.items() if mote not in current]
+        states, is_cut_off = presence.states(self.survey, current.values(), others, now_s)
         before = np.frombuffer(memory.states.ljust(motes, b"\0"), np.uint8, motes)
         changes = [
             Change(now_s, mote, State(states[mote]).name)  # type: ignore[arg-type]
             for mote in np.flatnonzero(states != before).tolist()
         ]
         memory.states = states.tobytes()
-        events += self._events_of_motes(states == State.silent, is_cut_off, states == State.heard, now_s)
-        memory.is_sealing = presence.is_sealing(current, now_s)
-        if memory.is_sealing is memory.has_stopped_sealing:
-            memory.has_stopped_sealing = not memory.is_sealing
-            kind: Kind = "sealing_again" if memory.is_sealing else "sealing_stopped"
-            events.append(Event(kind, now_s, since_s=None if memory.is_sealing else last_sealed_s(memory)))
+        was_named = np.frombuffer(memory.named.ljust(motes, b"\0"), bool, motes)
+        memory.alarms, of_motes = open_alarms.follow(
+            memory.alarms or [], was_named, states, is_cut_off, heard_s(memory, motes), now_s
+        )
+        memory.named = (
+            (was_named | is_cut_off | (states == State.silent)) & (states != State.heard)
+        ).tobytes()
+        events += [*of_motes, *self._events_of_sealing(current, now_s)]
         return Outcome([], changes, events)
 
     def forget(self, gateway: int) -> None:
@@ -201,6 +218,9 @@ class Office:
             self._forgiven_s.clear()
             for known in self.memory.gateways.values():
                 known.called_s, known.witness = min(known.called_s, now_s), Witness()
+        elif self.memory.at_s > -inf:
+            for known in self.memory.gateways.values():
+                known.unwatched_s += max(now_s - self.memory.at_s - _TICK_S_MAX, 0)
         self.memory.at_s, self.memory.forgiven_s = now_s, dict(self._forgiven_s)
 
     def _require_new(self, heartbeat: Heartbeat) -> None:
@@ -220,44 +240,34 @@ class Office:
 
     def _events_of_gateways(self, now_s: float) -> Iterator[Event]:
         for gateway, known in sorted(self.memory.gateways.items()):
-            if known.is_heard != (now_s - known.called_s <= UNHEARD_AFTER_S):
+            # An alarm is raised only for a silence that the office has watched, and ends only with a call.
+            if known.is_heard != known.has_called_lately(now_s - known.unwatched_s * known.is_heard):
                 known.is_heard = not known.is_heard
                 if known.is_heard:
                     yield Event("gateway_heard", now_s, (gateway,))
                 else:
                     yield Event("gateway_unheard", now_s, (gateway,), known.called_s)
 
-    def _events_of_motes(
-        self, is_silent: Mask, is_cut_off: Mask, is_heard: Mask, now_s: float
-    ) -> list[Event]:
-        """The events for motes that have newly fallen silent, or are heard again.
-
-        A silent mote is named only once, however often its gateways come and go meanwhile.
-        """
-        memory, motes, events = self.memory, self.survey.motes, []
-        is_named = np.frombuffer(memory.named.ljust(motes, b"\0"), bool, motes)
-        groups: list[tuple[Mask, Kind, Kind]] = [
-            (is_silent & ~is_named, "silent_region", "silent_motes"),
-            (is_cut_off & ~is_named, "cut_off", "cut_off"),
-            (is_heard & is_named, "region_heard", "motes_heard"),
-        ]
-        for mask, of_many, of_few in groups:
-            if ids := np.flatnonzero(mask).tolist():
-                last_s = float(heard_s(memory, motes)[ids].max())
-                kind = of_many if len(ids) >= region_motes(motes) else of_few
-                is_over = of_many == "region_heard"
-                events.append(Event(kind, now_s, tuple(ids), None if is_over or last_s == -inf else last_s))
-        memory.named = ((is_named | is_silent | is_cut_off) & ~is_heard).tobytes()
-        return events
+    def _events_of_sealing(self, current: dict[int, Witness], now_s: float) -> Iterator[Event]:
+        """Conclude whether the mesh seals. It does not while any part has failed two rounds in a row."""
+        memory = self.memory
+        witnesses = {mote: one.witness for mote, one in memory.gateways.items()}
+        failed_s = presence.failures_s(witnesses, self.survey.motes)
+        failing = [one for one in current if failed_s[one][1:] and now_s - failed_s[one][-1] <= NEWS_LASTS_S]
+        memory.stalled = sorted({*failing, *(one for one in memory.stalled if failed_s.get(one))})
+        is_sealing = not memory.stalled and presence.has_sealed_lately(current.values(), now_s)
+        memory.is_sealing = False if failing else is_sealing or None
+        if failing and not memory.has_stopped_sealing:
+            memory.has_stopped_sealing = True
+            sealed_s = (one.at_s for mote in failing for one in current[mote].rounds if one.has_sealed)
+            yield Event("sealing_stopped", now_s, since_s=max(sealed_s, default=None))
+        elif is_sealing and memory.has_stopped_sealing:
+            memory.has_stopped_sealing = False
+            yield Event("sealing_again", now_s)
 
 
 def copy_of(memory: Memory) -> Memory:
     return msgpack.decode(msgpack.encode(memory), type=Memory)
-
-
-def region_motes(motes: int) -> int:
-    """How many motes must fall silent together to raise an alarm. On a small site that is a fifth."""
-    return min(REGION_MOTES, max(motes // 5, 1))
 
 
 def heard_s(memory: Memory, motes: int) -> NDArray[np.float64]:

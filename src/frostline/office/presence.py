@@ -8,10 +8,11 @@ Observations are pooled in any order, and `states` concludes from them. A mote i
 - *unknown* otherwise. A gateway that hears under half of its former motes cannot tell whether the others have
   died or it is itself cut off, so it calls none of them silent.
 
-Times are survey seconds by the office's clock.
+A silence counts only while somebody watched. A *break* is a time in which a gateway neither called nor, as
+far as the office knows, took part in a round. Times are survey seconds by the office's clock.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from enum import IntEnum
 from functools import cache
 from math import inf
@@ -28,6 +29,8 @@ SILENT_AFTER_S = 59 * 60  # since a mote's last round, so that it is named withi
 NEWS_LASTS_S = 90 * 60  # a healthy mesh seals within this time, so an older round says nothing of the present
 _WITNESS_WITHIN_S = 75 * 60  # of a mote's last round. A gateway may miss a round or two
 _ROUNDS_KEPT = 16  # of each gateway and stripe
+_BREAKS_KEPT = 8  # of each gateway
+_BREAK_S = uplink.HEARTBEAT_S + 300  # between two calls, where a gateway that runs would have called
 _TIMES = np.dtype("<f8")
 _COUNTS = np.dtype("<i4")
 
@@ -79,6 +82,27 @@ class Witness(Struct):
     heard_s: bytes = b""  # when each mote was last in a round
     company: bytes = b""  # how many motes that round had
     told_s: float = -inf  # when the gateway last had no recent round left to report
+    breaks: list[tuple[float, float]] = []  # the latest long pauses between its calls
+
+    def note_call(self, before_s: float, now_s: float) -> None:
+        """Note a call of the gateway, whose previous call was at `before_s`."""
+        if now_s - before_s > _BREAK_S:
+            self.breaks = [*self.breaks, (before_s, now_s)][-_BREAKS_KEPT:]
+
+    def watched_s(
+        self, since_s: NDArray[np.float64], until_s: float, ran_on_s: float = 0
+    ) -> NDArray[np.float64]:
+        """For each mote, how much of the time from `since_s` to `until_s` lies in no break.
+
+        The gateway is taken to have run for the first `ran_on_s` of each.
+        """
+        watched_s = until_s - since_s
+        for from_s, to_s in self.breaks:
+            # A round that was reported later shows that only the uplink was down until then.
+            from_s = max([from_s, *(one.at_s for one in self.rounds if one.at_s < to_s)])
+            if to_s - from_s > _BREAK_S:
+                watched_s -= np.maximum(min(to_s, until_s) - np.maximum(since_s, from_s + ran_on_s), 0)
+        return watched_s
 
     def note(self, news: uplink.RoundNews, now_s: float, survey: Survey) -> None:
         found = next((one for one in self.rounds if one.name == (news.tick, news.nonce)), None)
@@ -130,14 +154,18 @@ def states(
     last_s = last_heard_s([*current, *others], motes)
     is_new = last_s == -inf
     since_s = np.where(is_new, min((one.since_s for one in current), default=inf), last_s)
-    is_watched, is_surely_missed, has_no_round = np.zeros((3, motes), bool)
+    is_watched, is_surely_missed, has_no_round, is_long_silent = np.zeros((4, motes), bool)
     missed: dict[tuple[int, int], NDArray[np.float64]] = {}  # by round, since several gateways may report one
     for witness in current:
         heard_s, company = witness.arrays(motes)
         is_its_own = heard_s >= last_s - _WITNESS_WITHIN_S
         is_its_own[survey.deployed :] &= ~is_new[survey.deployed :]  # which may be spares
         is_watched |= is_its_own & ~is_new
-        has_no_round |= is_its_own & (last_s < witness.told_s - lasts_s)
+        if witness.told_s > -inf:
+            # On average a gateway stops halfway to its next call.
+            waited_s = witness.watched_s(last_s, witness.told_s, uplink.HEARTBEAT_S / 2)
+            has_no_round |= is_its_own & (waited_s > lasts_s)
+        is_long_silent |= is_its_own & (witness.watched_s(since_s, now_s) >= SILENT_AFTER_S)
         company[is_new] = survey.deployed // survey.stripes
         for one in (one for one in witness.rounds if one.heard):
             misses = is_its_own & (last_s < one.at_s) & ~(present := _mask_of(one.heard, motes))
@@ -147,7 +175,7 @@ def states(
             if now_s - one.at_s <= lasts_s:
                 is_surely_missed |= misses & (2 * present.sum() > company)
     rounds_missed = sum(missed.values(), np.zeros(motes))
-    is_overdue = (rounds_missed >= 1) & (now_s - since_s >= SILENT_AFTER_S)
+    is_overdue = (rounds_missed >= 1) & is_long_silent
     is_lost = is_overdue & (rounds_missed >= 2)
     # Motes that fell together count as a region even if some of them had missed the round before.
     if (is_overdue & (now_s - since_s <= lasts_s + HOUR_S)).sum() >= REGION_MOTES:
@@ -159,16 +187,31 @@ def states(
     return found, is_watched & ~is_silent & (is_lost | has_no_round)
 
 
-def is_sealing(current: Collection[Witness], now_s: float) -> bool | None:
-    """Whether the motes that these gateways reach are sealing. None if their rounds do not say."""
-    rounds = [one for witness in current for one in witness.rounds]
-    sealed_s = max((one.at_s for one in rounds if one.has_sealed), default=-inf)
-    sealed = {one.name for one in rounds if one.has_sealed}
-    failed_s = {one.name: one.at_s for one in rounds if one.has_failed and one.name not in sealed}
-    later_s = [at_s for at_s in failed_s.values() if at_s > sealed_s]
-    if len(later_s) > 1 and now_s - max(later_s) <= NEWS_LASTS_S:
-        return False
-    return True if now_s - sealed_s <= NEWS_LASTS_S else None
+def failures_s(witnesses: Mapping[int, Witness], motes: int) -> dict[int, list[float]]:
+    """For each gateway, the times of its rounds that failed, and whose motes have not sealed since.
+
+    Each gateway is judged by itself, since a mesh may have split. Another's later seal counts for it only if
+    that round had at least half of the failed round's motes.
+    """
+    sealed = [one for witness in witnesses.values() for one in witness.rounds if one.has_sealed]
+    names = {one.name for one in sealed}
+
+    def is_made_good(failed: Round) -> bool:
+        its = _mask_of(failed.heard, motes)
+        later = (one for one in sealed if one.at_s > failed.at_s)
+        return any(2 * (its & _mask_of(one.heard, motes)).sum() >= its.sum() for one in later)
+
+    found = {}
+    for gateway, witness in witnesses.items():
+        own_s = max((one.at_s for one in witness.rounds if one.name in names), default=-inf)
+        failed = (one for one in witness.rounds if one.has_failed and one.at_s > own_s)
+        found[gateway] = [one.at_s for one in failed if not is_made_good(one)]
+    return found
+
+
+def has_sealed_lately(current: Collection[Witness], now_s: float) -> bool:
+    rounds = (one for witness in current for one in witness.rounds)
+    return any(one.has_sealed and now_s - one.at_s <= NEWS_LASTS_S for one in rounds)
 
 
 def _mask_of(bitmap: bytes, motes: int) -> Mask:

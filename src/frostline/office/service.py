@@ -15,6 +15,10 @@ from frostline.office.core import Office, Outcome, copy_of
 from frostline.office.store import Store
 
 SAVES_WITHIN_S = 120  # even if nothing happens, by which a reader knows that the office is running
+_PAUSE_S = 120  # between two ticks. After a longer one, an upload may have waited for long in its socket
+_PAUSE_REAL_S = 3  # and at least so long, since a rehearsal's clock may be very fast
+_WAKING_REAL_S = 2  # in which all that has waited is read, unless the machine is busy
+_WAKING_REAL_S_MAX = 60  # in which the first upload of each gateway is
 _REAL_S_BETWEEN_SAVES = 0.25  # at least, if nothing happens. A rehearsal's clock may be very fast
 
 _log = logging.getLogger("frostline.office")
@@ -49,6 +53,9 @@ class Service:
         self.turn = threading.Lock()  # held while the memory changes, and while a publisher reads records
         self._saved = copy_of(office.memory)
         self._saved_real_s = -inf
+        self._awake_s = inf  # when the office was last seen to run
+        self._paused_s, self._woke_real_s = inf, -inf  # the start and the end of its last pause
+        self._called: set[int] = set()  # the gateways that have uploaded since then
 
     def take(self, gateway: int, raw: bytes, is_admitted: Callable[[], bool] = lambda: True) -> int:
         """Check and save an upload, and return how many readings are new.
@@ -59,7 +66,8 @@ class Service:
         with self.turn:
             if not is_admitted():
                 raise Withdrawn
-            new = self._save(self.office.accept(checked, self._now_s()), gateway)
+            now_s = self._look_at_the_clock()
+            new = self._save(self.office.accept(checked, now_s, self._earliest_sent_s(gateway)), gateway)
         try:
             self._store.settle()  # which may wait for a reader, so alarms must be free to go meanwhile
         except sqlite3.Error as error:
@@ -75,7 +83,7 @@ class Service:
             if withdrawn := self.office.memory.gateways.keys() - self._admitted():
                 for gateway in withdrawn:
                     self.office.forget(gateway)
-            outcome = self.office.tick(now_s := self._now_s())
+            outcome = self.office.tick(now_s := self._look_at_the_clock())
             is_due = abs(now_s - self._saved.at_s) >= SAVES_WITHIN_S / 2
             is_due &= time.monotonic() - self._saved_real_s >= _REAL_S_BETWEEN_SAVES
             if is_due or withdrawn or outcome.changes or outcome.events:
@@ -92,6 +100,25 @@ class Service:
     def stop(self) -> None:
         """Wait for any save that is under way, and let no other begin."""
         self.turn.acquire()
+
+    def _look_at_the_clock(self) -> float:
+        """Return the time, and note a pause of the office if that has leapt."""
+        now_s = self._now_s()
+        if now_s - self._awake_s > max(_PAUSE_S, _PAUSE_REAL_S * self.office.survey.clock_speed):
+            is_still_waking = time.monotonic() - self._woke_real_s <= _WAKING_REAL_S
+            self._paused_s = self._paused_s if is_still_waking else self._awake_s
+            self._woke_real_s, self._called = time.monotonic(), set()
+        self._awake_s = now_s
+        return now_s
+
+    def _earliest_sent_s(self, gateway: int) -> float:
+        """When the last pause began, if this gateway's upload may have waited through it, or else infinity.
+
+        An upload gives only ages, so its news would otherwise pass for as fresh as when it was sent.
+        """
+        limit_s = _WAKING_REAL_S if gateway in self._called else _WAKING_REAL_S_MAX
+        self._called.add(gateway)
+        return self._paused_s if time.monotonic() - self._woke_real_s <= limit_s else inf
 
     def _save(self, outcome: Outcome, gateway: int = -1) -> int:
         alarm = self._unsaved_alarm  # so that a destination that is down gets it later
