@@ -30,6 +30,7 @@ from frostline.device.key_watch import KeyWatch
 from frostline.device.outage import OutageWatch
 from frostline.device.radio import DRONE, Radio, eui64_of, radio_opener
 from frostline.device.radio_port import RadioPort
+from frostline.device.refusal_file import RefusalFile
 from frostline.device.seal_watch import SealWatch
 from frostline.device.sensor_server import SensorServer, Undatable, listen_at
 from frostline.device.settings_file import MoteSettings, read_settings
@@ -86,7 +87,7 @@ def run_daemon(
     if battery:
         check_battery(battery)
     socket_path = socket_path or folder.socket
-    deleted = folder.first_image, folder.fates, folder.clock_setting, folder.radio_lead
+    deleted = folder.first_image, folder.fates, folder.clock_setting, folder.radio_lead, folder.refusals
     if flash_path and flash_path.resolve() in map(Path.resolve, (*deleted, folder.upgrade, folder.unread)):
         raise UserError(
             f"{flash_path} cannot be the flash, as the daemon deletes that file; leave --flash out"
@@ -193,6 +194,7 @@ class Daemon:
         self._answers = FateAnswers(self._mote, self._fates)
         self._seals = SealWatch(self._mote, lambda: self._fates.unsealed_since_s)
         self._note_fates()
+        self._refusals = RefusalFile(folder.refusals, self._mote.state, self._mote.source.refusal_count)
         self._saved_s = self._mote.state.now_s
         booted_s = uptime_s()
         if self._keeps_pace:
@@ -316,6 +318,7 @@ class Daemon:
         self._is_clock_stopped()  # for the status
         self.notify([])
         self._setting.tend()
+        self._refusals.note()
         self._binding.tend()
         if self._flash.kept_blocks - self._flash.bad_blocks:  # so they wait for room
             with suppress(OSError, UserError):
@@ -362,7 +365,9 @@ class Daemon:
                 if not isinstance(is_urgent := request.get("urgent", False), bool):
                     return {"error": "urgent is true or false"}
                 will_retry = request.get("will_retry") is True
-                return self._submit(digits, request.get("uptime_s"), will_retry, is_urgent)
+                reply = self._submit(digits, request.get("uptime_s"), will_retry, is_urgent)
+                self._refusals.note()
+                return reply
             case {"do": "fate", "reading": str(reading)}:
                 return self._fate(reading)
             case {"do": "status"}:

@@ -20,5 +20,6 @@ class MoteFolder:
         self.clock_setting = path / "clock.txt"  # only while the flash will not take it
         self.system_clock = path / "system-clock.txt"  # how it last stood to the system's uptime
         self.radio_lead = path / "radio-lead.txt"  # of a co-processor's clock on the system's
+        self.refusals = path / "refusals.txt"  # only while the flash is behind with their count
         self.gateway_disk = path / "gateway.db"  # only on a gateway, unless the daemon is given another
         self.socket = path / "sensor.sock"  # unless the daemon is given another

@@ -38,6 +38,7 @@ class Refusals:
         self._telemetry = telemetry
         self._writes = TokenBucket(_SAVED_AT_ONCE, 1 / HEARTBEAT_S)
         self._spells: list[tuple[int, int, int]] = []
+        self._is_saved = True  # the flash has the spells as they are
         self._awaited: list[int] = []  # their payloads' checksums
         self._since_s = self._since_monotonic_s = 0  # when the first of them was refused
         with suppress(Malformed, ValueError):
@@ -90,6 +91,16 @@ class Refusals:
         awaited = _THEN_AWAITED + (self._since_s, self._since_monotonic_s) + tuple(self._awaited)
         packed = pack_spells(self._spells) + pack_integers(awaited if self._awaited else ())
         self._state.store.registers.update(REFUSALS, packed)
+        self._is_saved = True
+
+    def unsaved(self) -> list[tuple[int, int, int]]:
+        """All the spells if the flash is behind with them, so that the host can keep a copy, or else none."""
+        return [] if self._is_saved else self._spells
+
+    def restore(self, spells: list[tuple[int, int, int]]) -> None:
+        """Take the host's copy of the spells at a boot, if it has counted more than the flash."""
+        if sum([spell[2] for spell in spells]) > sum([spell[2] for spell in self._spells]):
+            self._spells, self._is_saved = spells, False
 
     def _save_soon(self) -> None:
         if self._writes.tokens(self._state.now_s) >= 1 and not self._state.is_failing:
@@ -110,6 +121,7 @@ class Refusals:
     def _count(self, reason: str, ago_s: float) -> None:
         self._telemetry.report(ReadingRefused(reason))
         self._spells = with_refusal(self._spells, self._state.clock.wall_s - ago_s, ago_s)
+        self._is_saved = False
 
 
 def with_refusal(
