@@ -99,6 +99,20 @@ class _Captured(VisitServer):
         )
 
 
+class _WithBoot(AnswerView):
+    """It claims to be a running mote, since the drone asks only those about their boots."""
+
+    def report(self) -> visit.OpenReply:
+        return super().report()._replace(has_health=True)
+
+    def freshness(self) -> visit.FreshnessReport:
+        told = super().freshness()
+        return told._replace(marks=told.marks | visit.TELLS_OF_BOOT)
+
+    def boot_report(self) -> visit.BootReport:
+        return visit.BootReport(256, 60, 60, 0, 0)
+
+
 def _mislead_the_drone(
     rng: random.Random, recorded: Recording, reached: Counter[str], key_epochs: tuple[int, int] = (0, 0)
 ) -> int:
@@ -110,6 +124,8 @@ def _mislead_the_drone(
         servings[file.mote] = VisitServer(survey.key_of(file.mote), stock, rng)
     liar = servings[files[rng.randrange(3)].mote]
     liar.__class__, liar.lies = _Captured, lies
+    if liar is servings[files[0].mote]:
+        liar._view.__class__ = _WithBoot
     roster = Roster.of(max(file.roster_version for file in files), servings, survey.deployed)
     rosters = state_of(roster, key_epoch=key_epochs[0], next_key_epoch=key_epochs[1])
     with TemporaryDirectory() as folder:
