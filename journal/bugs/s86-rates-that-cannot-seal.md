@@ -11,7 +11,7 @@ An independent test of the verdicts raised a survey's records from 12 bytes to 6
 ## The fix
 Longer records now have their rate checked afresh. A change that was made already stands, since motes may have it. A scenario is checked on the radio that will play it.
 
-A small site of ten motes or more whose radio is always on may have 30,000 bytes an hour, and 900 more for each mote of its quorum, up to 64,000. A reading counts for its record and 12 bytes. `survey new`, `survey change`, merges and `plan` keep to that. A scenario may begin with the earlier limit, since it has its own links.
+A small site of ten motes or more whose radio is always on may have 30,000 bytes an hour, and 900 more for each mote of its quorum. A quorum of two thirds of the motes allows a quarter more, and the most is 64,000. A reading counts for its record and 12 bytes. `survey new`, `survey change`, merges and `plan` keep to that. A scenario may begin with the earlier limit, since it has its own links.
 
 The round was not changed to carry more. At 861 readings an hour a page alone fills about 600 frames an hour, and a relay that forks on such links needs more than its 1,500.
 
@@ -31,7 +31,7 @@ Each cell is one run of six hours on a grid, where a mote hears the eight around
 | 64, 32, 28 | 2,000 | 77.6% | 1,470 | 1,470 |
 | 100, 50, 64 | 1,052 | 97.8% | 842 | 842 |
 
-The board kept up at its limits in such runs of 12, 25, 40 and 64 motes, so those stay.
+Eight sites of 12 to 45 motes with a quorum of two thirds kept up at their limits. The board kept up at its limits in such runs of 12, 25, 40 and 64 motes, so those stay.
 
 ## What is still open
 Promise 7 counts links that lose half of their frames. On those, 25 motes whose radios are always on sealed only 57% in time at 300 readings an hour. The board kept up with 430, and not with 650. Limits so low would refuse most busy sites, so the round must first waste fewer frames on such links, as for S1.

@@ -388,8 +388,10 @@ def _is_carried_on_lossy_links(survey: Survey) -> bool:
     """Whether the rate is within the further limit of a small site whose radio is always on."""
     if survey.link_layer != DIRECT or survey.deployed <= _TINY_MOTES or not _carried_as_a_small_site(survey):
         return True
-    most_bytes = min(_LOSSY_BYTES + _LOSSY_BYTES_A_QUORUM * survey.quorum, _LOSSY_BYTES_MAX)
-    return survey.readings_per_hour * (_HEAD_BYTES + survey.record_bytes) <= most_bytes
+    most_bytes = _LOSSY_BYTES + _LOSSY_BYTES_A_QUORUM * survey.quorum
+    if 3 * survey.quorum >= 2 * survey.deployed:  # so few subtrees are large enough to need a whole page
+        most_bytes += most_bytes // 4
+    return survey.readings_per_hour * (_HEAD_BYTES + survey.record_bytes) <= min(most_bytes, _LOSSY_BYTES_MAX)
 
 
 def _too_many_for_lossy_links(survey: Survey) -> str | None:
