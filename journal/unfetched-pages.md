@@ -14,13 +14,15 @@ Below, W is the window, and F is the longest window that the flash can hold at k
 | Let every mote spend its spare room as if its window were F | On paper it mends M67, but leaves a twentieth of a window for events and backlogs in every survey |
 | Keep the window in the daemon's folder too | A restored card takes both back, and a bare board has no folder |
 | Other motes' clocks as a witness | [It was built once, and lost](what-may-free-room.md#other-motes-clocks-built-and-not-kept). It was not built again. It cannot help when all clocks are fast, and a mote with a wrong clock among sound ones is `behind` anyway |
-| **The first option, but only on a mote that may have lost its window** | Kept, for M67 |
+| **The first option, for all pages, but only on a mote that may have lost its window** | Kept, for M67 |
 | **Count a clock at the rate that the last two visits measured** | Kept, for M68. It needs no new state, and makes nothing wait that a sound clock would not |
 
-A mote may have lost its window from any boot but its first, until the drone meets it. News of a visit to another mote frees the pages before that visit, but does not end the doubt.
+A mote may have lost its window from any boot, until the drone begins to fetch from it, by when it has been handed any longer one. Only a simulated mote is sure at its first boot.
+
+The first version made two wrong guesses. It took news of any visit to mean that earlier pages were fetched ([M80](bugs/m80-a-short-flight-freed-pages.md)), and a first boot to be the first ([M81](bugs/m81-a-first-image-again.md)).
 
 ## What it costs
-Readings wait if all of these hold: motes have restarted since the drone last met them, the load has been over k, and it has filled their whole flash since the last flight. They wait until any flight, or until the oldest page is F old. A load within k never waits for this.
+Readings wait if all of these hold: the drone has not met the motes since they last started, the load has been over k, and it has filled their whole flash. They wait until the drone meets those motes, or until the oldest page is F old. A load within k never waits for this.
 It takes one flag of RAM, and no flash.
 
 ## What is left, and why
@@ -29,6 +31,6 @@ Each mote gets the same readings and frames at the same times by its own clocks,
 So no rule both keeps the page in B and seals in A. If the load is over k by the mote's own clock, the same holds with a smaller c, since the overload has used the room between W and F. To keep that room back would take it from every event and backlog.
 
 **M67, if the load is within k.** Large shares, or a pile of pending readings, can also fill the flash of a mote that has lost a longer window. In A the survey was never changed, the motes have restarted, and the drone is late. In B they were all restored to before the change.
-The flashes and the frames are the same, and in A the mesh owes its seals. A restore of a folder that has never booted looks like a first boot, in the same way.
+The flashes and the frames are the same, and in A the mesh owes its seals.
 
 In both cases the flight names the readings that it lacks, so no verdict is false. But the readings are lost, so both stay open, with tests in `tests/known/test_pages_under_a_wrong_age.py`.

@@ -6,7 +6,7 @@
 
 **The cause.** The longer window is only in a register of each mote's flash. A mote that has lost it erases by the first window.
 
-**The fix.** From a restart until the drone meets it, a mote lets no load over k push out a page that came after the last flight, until the longest possible window has passed. [The options and what is left](../unfetched-pages.md) have their own page.
+**The fix.** From a restart until the drone meets it, a mote lets no load over k push out a page until the longest possible window has passed. [The options and what is left](../unfetched-pages.md) have their own page.
 
 **What it costs.** Readings can wait for a flight, after a restart and an overload that fills the flash.
 

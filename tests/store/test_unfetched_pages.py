@@ -65,8 +65,7 @@ def test_a_clock_that_visits_found_fast_erases_nothing_of_the_window_under_any_l
 
 
 def test_with_no_flight_a_mote_that_knows_its_window_stores_a_load_over_k():
-    desk = restarted()
-    desk.visit()
+    desk = Desk()
     assert all(one[2] for one in pages_of(desk, 10, 0.3 * desk.room.longest_window_hours()))
 
 
@@ -76,20 +75,13 @@ def test_with_no_flight_a_load_within_k_is_always_stored(load):
     assert all(one[2] for one in pages_of(desk, load, 2 * desk.room.longest_window_hours() / load))
 
 
-@pytest.mark.parametrize("is_met", [True, False], ids=["visited", "told by the round"])
-def test_with_flights_in_time_a_load_over_k_is_always_stored(is_met):
-    desk, flown = restarted(), 0
-    for _, hour, is_stored in pages_of(desk, 10, 0.3 * desk.room.longest_window_hours()):
-        assert is_stored
-        if hour > flown + 47:
-            flown, now_s = hour, desk.now_s
-            desk.visit() if is_met else desk.store.hear_of_visit(now_s, now_s, now_s)
-
-
-def test_one_late_flight_ends_the_wait():
+def test_news_of_a_visit_to_another_mote_frees_no_page_and_the_drone_itself_does():
     desk = restarted()
     assert not [*pages_of(desk, 10, 0.15 * desk.room.longest_window_hours())][-1][2]
-    desk.visit()
+    desk.store.hear_of_visit(desk.now_s, desk.now_s, desk.now_s)
+    with pytest.raises(NoRoom):
+        desk.add_page(0)
+    desk.store.ages.knows_window = True
     assert desk.add_page(0) >= 0
 
 

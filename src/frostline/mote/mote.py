@@ -84,7 +84,8 @@ class Mote:
         if sizing := sizing_in(state.store.registers.get(SIZING)):
             config = raised(config, shape, sizing)
             state.store.resize(room_of(config, protocol))
-        state.store.ages.knows_window = state.is_first_boot
+        # A real device's first image can be put back, so even that may have lost a longer window.
+        state.store.ages.knows_window = state.is_first_boot and not state.owner
         self.config = config
         self.clock = state.clock
         self.wake_at_s = 0.0

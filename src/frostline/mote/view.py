@@ -254,6 +254,7 @@ class MoteView:
             self._source.held.note_fetched(parse_spans(notice.spans), self._state.now_s)
 
     def entries(self, stream: int, start: int) -> Iterator[Entry]:
+        self._state.store.ages.knows_window = True  # a drone hands over any longer one before it fetches
         if stream == page_log.PAGES:
             return self._state.pages.entries(start)
         if stream == page_log.COPIES:

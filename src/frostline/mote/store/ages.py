@@ -16,7 +16,7 @@ a page. Two more rules cover a fault in either (journal/unfetched-pages.md):
 
 - A clock that two visits have found to run fast counts only at the rate that they measured.
 - From a restart until the drone meets it, a mote may have lost a longer window in a rollback. Such a load
-  then pushes out no page that came after the last flight, until the longest possible window has passed.
+  then pushes out no page until the longest possible window has passed.
 """
 
 from contextlib import suppress
@@ -154,11 +154,10 @@ class Ages:
         """Whether the pages before the segment `following` must stay, although they seem to have left the
         window.
 
-        They must if the mote may have lost a longer window, some came after the last visit, and the load has
-        been over k since.
+        They must if the mote may have lost a longer window, and the load has been over k since. News of a
+        visit to another mote does not free them, since that flight may have fetched nothing.
         """
-        earned = self._earned_by(following)
-        if self.knows_window or (self._visits and not self._counted_s(self._visited_earned, earned)):
+        if self.knows_window:
             return False
         return self._by_clock_s(following) <= self._room.longest_kept_s and self._is_over_k_since(following)
 

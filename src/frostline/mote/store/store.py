@@ -258,7 +258,6 @@ class Store:
         """
         self.ages.advance(now_s)
         self.ages.note_visit(earliest_s, latest_s, hardware_s)
-        self.ages.knows_window = True
         self.save_marks()
 
     def resize(self, room: Room) -> None:

@@ -1,4 +1,4 @@
-"""The open bugs in which motes that have lost a longer window erase pages that the deadline counts on."""
+"""Motes that have lost a longer window erase no page that the deadline counts on (M67, M80, M81)."""
 
 from contextlib import suppress
 from random import Random
@@ -10,7 +10,6 @@ from frostline.device.folder import MoteFolder
 from frostline.formats.survey import HOUR_S
 from frostline.mote.ports import Refused
 from tests.support.commands import frostline
-from tests.support.known import known_bug, promised
 from tests.support.statements import Field
 
 pytestmark = pytest.mark.slow
@@ -54,22 +53,17 @@ def lost_by_a_flight(field):
     return field.sealed_s.keys() - field.export()[0]
 
 
-@pytest.mark.parametrize("has_a_short_flight", [False, pytest.param(True, marks=known_bug("M80"))])
+@pytest.mark.parametrize("has_a_short_flight", [False, True])
 def test_a_visit_to_one_mote_lets_no_other_erase_what_is_owed(tmp_path, monkeypatch, has_a_short_flight):
     field, due_at = rolled_back(tmp_path, monkeypatch)
     log_until(field, 7, 480)
     if has_a_short_flight:
         due_at = field.facts("--trust-clock", route=[5])["next_flight"]["due_at"]
     log_until(field, due_at - 0.5, 480)
-    lost = lost_by_a_flight(field)
-    with promised():
-        assert not lost
+    assert not lost_by_a_flight(field)
 
 
-@known_bug("M81")
 def test_motes_with_their_first_images_again_erase_nothing_that_is_owed(tmp_path, monkeypatch):
     field, due_at = rolled_back(tmp_path, monkeypatch, to_first_images=True)
     log_until(field, due_at - 0.5, 480)
-    lost = lost_by_a_flight(field)
-    with promised():
-        assert not lost
+    assert not lost_by_a_flight(field)
