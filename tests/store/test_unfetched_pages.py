@@ -85,6 +85,15 @@ def test_news_of_a_visit_to_another_mote_frees_no_page_and_the_drone_itself_does
     assert desk.add_page(0) >= 0
 
 
+def test_a_restart_after_months_over_k_makes_nothing_wait_for_the_next_flight():
+    desk = Desk()
+    desk.visit()
+    assert all(one[2] for one in pages_of(desk, 3, desk.room.longest_window_hours()))
+    desk.store.save_marks()
+    desk.boot().ages.knows_window = False
+    assert all(one[2] for one in pages_of(desk, 3, 48, from_s=desk.now_s))
+
+
 def test_a_mote_doubts_its_window_from_a_restart_until_the_drone_meets_it():
     host = MoteHost()
     assert host.mote.state.store.ages.knows_window

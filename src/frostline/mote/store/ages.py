@@ -76,6 +76,9 @@ class Ages:
         self._visited_s = 0  # the earliest true time of the last visit
         self._visited_earned = 0  # by then
         self._visits: list[_Visit] = []
+        self._old_until = (
+            0  # the number of the first segment that was not old, when the window was last known
+        )
         pages.note = _earned_in(note, pages.end) | _IS_EARNED
         with suppress(Malformed):
             self._recall([to_signed(field) for field in unpack_integers(saved)])
@@ -90,11 +93,15 @@ class Ages:
             one = _Visit(fields[at], fields[at + 1], fields[at + 2], fields[at + 3])
             if one.pages <= _segments_so_far(self._pages):
                 self._visited_s, self._visited_earned = fields[:2]
+                self._old_until = -fields[2] if 0 <= -fields[2] < _segments_so_far(self._pages) else 0
                 self._visits = self._visits[1 - _VISITS_MAX :] + [one]
 
     def pack(self) -> bytes:
-        """Pack the visits as bytes, to be saved on flash. Zeros fill the fields that only format 9 used."""
-        fields = [self._visited_s, self._visited_earned, 0] if self._visits else []
+        """Pack the visits as bytes, to be saved on flash. Zeros fill the fields that only format 9 used.
+
+        The third field is negative, since format 9 had a count there.
+        """
+        fields = [self._visited_s, self._visited_earned, -self._old_until] if self._visits else []
         for one in self._visits:
             fields += [one.true_s, one.hardware_s, one.stream_s, one.pages, 0]
         return pack_integers([to_unsigned(field) for field in fields])
@@ -135,6 +142,11 @@ class Ages:
             first = _Visit(self._visited_s - ago_s, 0, self.now_s - ago_s, pages)
             self._visits = [first] + [one for one in self._visits if one.pages > pages][1 - _VISITS_MAX :]
 
+    def note_old(self) -> None:
+        """Record which pages have left the window, if the mote is sure of that window."""
+        if self.knows_window and (old := self.old()):
+            self._old_until = old[-1].number + 1
+
     def note_fresh(self, readings: int) -> None:
         earned = readings * self._room.hour_count // self._room.readings_per_hour
         self._pages.note = (self._pages.note + earned) % _EARNED_WRAPS | _IS_EARNED
@@ -155,9 +167,10 @@ class Ages:
         window.
 
         They must if the mote may have lost a longer window, and the load has been over k since. News of a
-        visit to another mote does not free them, since that flight may have fetched nothing.
+        visit to another mote does not free them, since that flight may have fetched nothing. Pages that were
+        old while the mote knew its window may go, since no later change can have brought them back.
         """
-        if self.knows_window:
+        if self.knows_window or following.number <= self._old_until:
             return False
         return self._by_clock_s(following) <= self._room.longest_kept_s and self._is_over_k_since(following)
 

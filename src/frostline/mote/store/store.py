@@ -318,6 +318,7 @@ class Store:
         if self.pages.needs_segment(record_bytes):
             if self._page_segments_left() <= 0:
                 raise NoRoom
+            self.ages.note_old()
             self.registers.update(registers.VISITS, self.ages.pack())  # it may name lost segments
         self._make_room(self.pages, record_bytes, now_s)
 
