@@ -47,6 +47,8 @@ Read these first, in this order.
 - [A mote erases a reading only on proof](proof-before-erasure.md)
 - [What the flash records for a late seal](held-readings.md)
 - [What may free room](what-may-free-room.md)
+- [What may push out a page that no flight has fetched](unfetched-pages.md)
+- [Where a reading's fate is kept](fates.md)
 - [When a pending reading goes again](spreading-again.md)
 - [How a source learns that newcomers lack its readings](census.md)
 - [Refilling by digests, into a stream of its own](refill-by-digests.md)
