@@ -16,7 +16,7 @@ So an edit that is made on a board and never brought home is not kept. Its rows 
 
 I first meant to put the copies in the user's state folder, by the survey's name and start. A rehearsal and the real survey can share both, and would have swapped site files.
 
-**Which is the newest?** A version has its file's time of modification, but always later than the version before it, so a restored file or a clock that was set back still counts as the newest. A merge pools the rows, in any order. Between two teams only their clocks decide, so a command that falls back on a kept version names its date.
+**Which is the newest?** [Each version now names its parents](bugs/t79-stale-site-files.md), since the rule of release 0.6.0 lost edits. By that rule a version has its file's time of modification, but always later than the version before it, so a restored file or a clock that was set back still counts as the newest. A merge pools the rows, in any order. Between two teams only their clocks decide, so a command that falls back on a kept version names its date.
 
 **The format.** The table makes format 10. Archives of formats 8 and 9 are still read in place, with an empty temporary table, and a flight adds the real one without rebuilding anything. Damage to the table costs only the versions that it hits. A backup or the next flight gives them back.
 

@@ -131,7 +131,7 @@ def test_keep_gives_the_true_value_or_a_conflict_and_the_same_under_any_clock(
 
 @pytest.mark.parametrize("lead", [-5, 0, 3])
 @pytest.mark.parametrize("between", ["nothing", "a flight", "a revision"])
-def test_across_a_restart_only_a_flight_or_a_revision_orders_rival_values(camp, lead, between):
+def test_across_a_restart_only_a_revision_orders_rival_values(camp, lead, between):
     give(camp, {0: 1}, hour=24 + lead)
     camp.restart(0, -256)
     if between == "a flight":
@@ -141,8 +141,8 @@ def test_across_a_restart_only_a_flight_or_a_revision_orders_rival_values(camp, 
     )
     give(camp, {0: 2}, hour=25)
     camp.fly(30)
-    assert surface(camp) == ({} if between == "nothing" else {0: 2})
-    if between == "nothing":
+    assert surface(camp) == ({0: 2} if between == "a revision" else {})
+    if between != "a revision":
         assert "`discard` and `up_to_revision = 1`" in camp.export()
         camp.site.write_text(ONE + correction("discard = true\nup_to_revision = 1"))
         give(camp, {0: 2}, "--again", hour=31)

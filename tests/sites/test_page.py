@@ -45,7 +45,7 @@ def test_a_borehole_shows_its_gaps_and_flags_and_follows_each_edit(camp):
     assert page.traces("station")["0 m"]["y"] == [1.5, 2.5, None, None, 5.5]
     assert "Corrected by ice bath" in page.words("station")
     camp.site.unlink()
-    assert page.traces("station")["0 m"]["y"] == [1, 2, None, None, 5]  # by the version that was kept
+    assert page.traces("station")["0 m"]["y"] == [1.5, 2.5, None, None, 5.5]  # the page kept that version
 
 
 def test_boreholes_are_set_beside_each_other_at_a_depth_that_they_share(camp):

@@ -31,7 +31,7 @@ from frostline.formats.survey_file import read_survey
 from frostline.office.credentials import Gatekeeper
 from frostline.record.log import EVENTS
 from frostline.record.mote_events import MOTE_EVENTS, read_mote_events
-from frostline.sites.site_file import find_site, read_site
+from frostline.sites.site_file import find_site
 from frostline.sites.stations import Site
 from frostline.sites.versions import site_at
 
@@ -244,7 +244,7 @@ class Watcher:
         stamp = path and _stamp(path), self._stamps["archive"]
         if stamp != self._stamps.get("site", ()):
             try:
-                site = read_site(path) if path else self._kept_site(archive)
+                site = self._newest_site(archive, opened)
             except UserError as error:
                 self._site = str(error)
             else:
@@ -252,11 +252,13 @@ class Watcher:
                 self._site = SiteView(site, flown, self._declared(), opened) if site else None
             self._stamps["site"], self._view = stamp, None
 
-    def _kept_site(self, path: Path) -> Site | None:
-        """The newest version that was kept of a site file which is now lost."""
+    def _newest_site(self, path: Path, opened: Archive | None) -> Site | None:
+        """The site file as an export would read it."""
         source, tell = self._sources.survey or self._sources.archive, logging.getLogger("frostline").warning
-        with open_with_office(path) if self._archive else nullcontext() as archive:
-            return site_at(None, source, path, archive, lambda line: tell("frostline: %s", line))
+        with open_with_office(path) if self._archive and not opened else nullcontext(opened) as archive:
+            return site_at(
+                self._sources.site, source, path, archive, lambda line: tell("frostline: %s", line)
+            )
 
     def _clock(self) -> tuple[float, "Phase"]:
         """The present hour as far as it is known, and what a run is doing."""

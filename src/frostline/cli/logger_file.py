@@ -30,6 +30,13 @@ _TO_DESCRIBE = (
     "to describe this logger once, correct these lines, replace each ?, and paste them into its deployment in"
     " a site file, in place of `depths_m` and of any with the same keys:"
 )
+REPLACED = (
+    "are not taken again, since other values for their times went in after them. If this file's are the right"
+    ' ones, submit it with --again, so that `keep = "last"` picks them'
+)
+_ALL_OLD = (
+    "every row had gone in before; give --again if another user has since submitted other values for them"
+)
 _KEEP_FLYING = "keep flying meanwhile: a row is kept for the survey's window after its mote took it"
 
 
@@ -127,6 +134,7 @@ class LoggerFile:
         if again:
             self.taken.withdraw(self._payloads())
         self._is_again = again
+        self.taken.claim(self._payloads())
 
     def read(self, path: Path, lines: list[str]) -> Logged:
         logged = self._logged if lines == self._lines else self._read(path, lines)
@@ -148,6 +156,7 @@ class LoggerFile:
         If a row is not accepted, `describe_taken` says how far it got.
         """
         self._give(lambda payload: self.taken.add(payload, submit_one(payload)))
+        self._tell_of_old_rows()
         return self.ids
 
     def _give(self, offer: Callable[[bytes], None]) -> None:
@@ -175,6 +184,7 @@ class LoggerFile:
         in_order = sorted(self._logged.rows, key=lambda row: row.time.timestamp())  # as its mote has them
         self.taken.check((payload for row in in_order for payload in row.payloads), fate)
         self._offer(source, give_up_s)
+        self._tell_of_old_rows()
         if timeout_s is None:  # the rows are on flash, so a daemon that stops now must not make this fail
             return [state for _, state in self._known()]
         with status_line() as say:
@@ -205,7 +215,18 @@ class LoggerFile:
         rows, its_own = len(self._logged.rows), " in its deployment" if self._logged.elsewhere else ""
         new = f" ({self._new:,} new)" if self._new < rows else ""
         split = f", {rows:,} rows as {len(states):,} readings" if len(states) > rows else ""
-        return f"mote {mote} took {which} of {self.path.name}{its_own}{new}{split}: {counts}"
+        but = f" but {replaced:,}" if (replaced := len(self._replaced())) else ""
+        return f"mote {mote} took {which} of {self.path.name}{its_own}{but}{new}{split}: {counts or 'none'}"
+
+    def _replaced(self) -> list[LoggedRow]:
+        return [row for row in self._logged.rows if any(map(self.taken.is_replaced, row.payloads))]
+
+    def _tell_of_old_rows(self) -> None:
+        if replaced := self._replaced():
+            first = min(row.time for row in replaced).astimezone(UTC)
+            tell(f"{self.path}: {len(replaced):,} rows, from {first:%Y-%m-%d %H:%M:%S} UTC on, {REPLACED}")
+        elif self.taken.slot_of and not self._new:
+            tell(_ALL_OLD)
 
     def _known(self) -> list[tuple[str, str]]:
         return list(filter(None, map(self.taken.get, self._payloads())))
@@ -214,7 +235,7 @@ class LoggerFile:
         return [payload for row in self._logged.rows for payload in row.payloads]
 
     def _lacking(self, row: LoggedRow) -> list[bytes]:
-        return [payload for payload in row.payloads if not self.taken.get(payload)]
+        return [one for one in row.payloads if not (self.taken.get(one) or self.taken.is_replaced(one))]
 
     def _due(self) -> list[LoggedRow]:
         due = (row for row in self._logged.rows if self._lacking(row))

@@ -12,7 +12,7 @@ from math import inf
 from pathlib import Path
 from typing import NoReturn
 
-from frostline.cli.logger_file import LoggerFile, Offers, Source, tell
+from frostline.cli.logger_file import REPLACED, LoggerFile, Offers, Source, tell
 from frostline.cli.logger_turns import NotItsTurn
 from frostline.cli.options import print_result
 from frostline.errors import UserError
@@ -63,6 +63,7 @@ class Follower:
 
     def _read(self, followed: Followed) -> None:
         for part, row in sorted(followed.look(), key=lambda found: found[1].time.timestamp()):
+            self._taken.claim(row.payloads)
             for payload in row.payloads:
                 if earlier := self._unsealed.get(payload):
                     self._counts[earlier] -= 1
@@ -111,14 +112,17 @@ class Follower:
             del self._counts[part]
 
     def _offer(self) -> None:
-        new, until_s = 0, time.monotonic() + _BUSY_S_MAX
+        new, replaced, until_s = 0, 0, time.monotonic() + _BUSY_S_MAX
         try:
             if self._due:
                 self._source.require_the_same()
             while self._due:
                 payload, ends_a_row = next(iter(self._due.items()))
                 self._taken.check([payload], self._fate_of)
-                if not (known := self._taken.get(payload)):
+                if not (known := self._taken.get(payload)) and self._taken.is_replaced(payload):
+                    self._forget(payload)
+                    replaced += 1
+                elif not known:
                     self._offers.offer(payload, inf)
                     new += ends_a_row
                 elif known[1] in _FINAL:
@@ -129,6 +133,8 @@ class Follower:
         except self._source.failures as error:
             self._offers.failure = error
             self._offers.tell_of_a_wait(f"mote {self._source.mote} has {len(self._due):,} readings to take")
+        if replaced:
+            tell(f"{replaced:,} lost readings of {self._path.name} {REPLACED}")
         if new:
             line = f"mote {self._source.mote} took {new:,} more of the rows of {self._path.name}"
             print_result({"new": new}, [line], self._as_json)

@@ -16,9 +16,10 @@ from frostline.drone.archive.file import awaits_upgrade
 from frostline.drone.whereabouts import archive_at, survey_at
 from frostline.errors import UserError, writing
 from frostline.sites import tables
-from frostline.sites.site_file import SITE_FILE
+from frostline.sites.ancestry import Ancestry, Version
+from frostline.sites.site_file import SITE_FILE, text_of
 from frostline.sites.stations import Station, name_interval
-from frostline.sites.versions import Version, keep_versions, read_and_copy, versions_of
+from frostline.sites.versions import choose, is_in_conflict, keep_versions, read_and_copy, versions_of
 
 
 @click.command()
@@ -56,14 +57,21 @@ def site(
     source = path.parent if path.name == SITE_FILE else path
     if keep:
         _keep(source)
-    versions = _versions_of(source)
+    known, own = _versions_of(source)
     if restore:
-        _restore(source, versions, number or len(versions), out, as_json)
-        return
-    rows = [{"number": place, "saved": one.saved} for place, one in enumerate(versions, 1)]
-    print_result(
-        {"versions": rows}, ["version {number}: saved {saved}".format_map(row) for row in rows], as_json
-    )
+        _restore(source, known, number, out, as_json)
+    else:
+        _list(known, own, as_json)
+
+
+def _list(known: Ancestry, own: Version | None, as_json: bool) -> None:
+    rows, lines, own_number = [], [], own and known.number_of(own)
+    for number, one in enumerate(known.versions, 1):
+        is_a_rival, is_own = is_in_conflict(known) and one in known.heads, number == own_number
+        rows.append({"number": number, "saved": one.saved, "in_conflict": is_a_rival, "in_the_file": is_own})
+        marks = ", in conflict" * is_a_rival + f", now in {SITE_FILE}" * is_own
+        lines.append(f"version {number}: saved {one.saved}{marks}")
+    print_result({"versions": rows}, lines, as_json)
 
 
 def _keep(source: Path) -> None:
@@ -86,24 +94,34 @@ def _keep(source: Path) -> None:
         keep_versions(source, archive, refuse)
 
 
-def _versions_of(source: Path) -> list[Version]:
+def _versions_of(source: Path) -> tuple[Ancestry, Version | None]:
     path = archive_at(source)
     with open_archive(path, survey=survey_at(source)) if path.exists() else nullcontext() as archive:
-        if not (versions := versions_of(source, path, archive)):
+        known, own = versions_of(
+            source, path, archive, lambda line: click.echo(f"frostline: {line}", err=True)
+        )
+        if not known.versions:
             raise UserError(
                 f"{source} has no version of a site file; name a backup of the archive, or fetch the file"
                 " from a mote's board"
             )
-    return versions
+    return known, own
 
 
-def _restore(source: Path, versions: list[Version], number: int, out: Path | None, as_json: bool) -> None:
+def _restore(source: Path, known: Ancestry, given: int | None, out: Path | None, as_json: bool) -> None:
+    versions, number = known.versions, given or len(known.versions)
+    if not given and is_in_conflict(known):
+        rivals = " and ".join(str(known.number_of(one)) for one in known.heads)
+        raise UserError(f"versions {rivals} of the site file were edited apart; choose one with --number")
     if number > len(versions):
         raise UserError(f"--number is {number}, and there are only {len(versions)} versions; see --versions")
-    out, version = out or (source if source.is_dir() else source.parent) / SITE_FILE, versions[number - 1]
-    if out.exists():
+    own, version = (source if source.is_dir() else source.parent) / SITE_FILE, versions[number - 1]
+    is_own = (out := out or own).resolve() == own.resolve()
+    if out.exists() and not (given and is_own and text_of(out) == version.text):
         raise UserError(f"{out} is in the way; move it, or name a new file with --out")
     with atomic_writes() as draft, writing(out):
+        if is_own:
+            choose(version, known, own.parent)
         draft(out).write_text(version.text, "utf-8")
     facts = {"file": str(out), "number": number, "saved": version.saved}
     print_result(facts, [f"{out}: version {number} of {len(versions)}, saved {version.saved}"], as_json)

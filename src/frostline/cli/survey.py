@@ -213,6 +213,7 @@ def _create(
     from frostline.plan.sampling import describe_shortfalls, describe_size
     from frostline.plan.sizing import describe_settings
     from frostline.sites.site_file import SITE_FILE
+    from frostline.sites.versions import read_and_copy
 
     made = shaped_to_grow(made)
     beside = {SITE_FILE: site_file.read_bytes()} if site_file else {}
@@ -230,7 +231,7 @@ def _create(
     click.echo("\n".join([*describe_size(made), *shortfalls, *describe_settings(made, quorum, holders)]))
     caution_about(made)
     if copies_site:
-        kept = folder / SITE_FILE
+        read_and_copy(kept := folder / SITE_FILE)  # so that every copy of the folder begins from this version
         click.echo(f"The site's file is now {kept}. Edit that copy, which later commands find by themselves.")
 
 

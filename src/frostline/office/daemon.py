@@ -87,14 +87,18 @@ class _Declarations:
 
     def reader(self) -> Reader:
         file = self._setup.site_file or find_site(self._setup.survey_file, self._setup.archive)
-        return self._reader(file, file and stamp_of(file))
+        return self._reader(file, (file and stamp_of(file), stamp_of(self._setup.archive)))
 
     def _read_site(self, file: Path | None, _stamp: object) -> Reader:
         source, path = self._setup.survey_file, self._setup.archive
-        if file:
-            return Reader(self._name, self._metadata, site_at(file, source, path, None, _log.warning))
-        with open_archive(path) as archive:
-            return Reader(self._name, self._metadata, site_at(None, source, path, archive, _log.warning))
+        try:
+            with open_archive(path) as archive:  # a merge may have brought a newer version
+                site = site_at(self._setup.site_file, source, path, archive, _log.warning)
+        except UserError:
+            if not file:
+                raise
+            site = site_at(file, source, path, None, _log.warning)
+        return Reader(self._name, self._metadata, site)
 
 
 def run_office(

@@ -150,7 +150,7 @@ def history_of(site: Site, station: Station, holdings: Holdings) -> History:
     for layout in np.intersect1d(found, list(station.origins)).tolist():
         layouts.setdefault(origin := station.origins[layout], []).append(layout)
         revisions[found == layout] = origin.revision
-    order = order_of(readings, revisions, by_s, holdings.visits)
+    order = order_of(readings, revisions, by_s)
     others = np.flatnonzero(~np.isin(found, list(station.origins)))
     others = others if holdings.metadata.probe else others[np.isin(found[others], list(site.probes))]
     disowned = [mote for mote in station.motes if _is_anothers(site, mote, holdings)]
@@ -177,7 +177,7 @@ def history_of(site: Site, station: Station, holdings: Holdings) -> History:
         taken_s=ats_s[lasts] + _start_s(holdings.metadata),
         taken_by_s=by_s[lasts] + _start_s(holdings.metadata),
         last_turns=np.argsort(np.argsort(order.turns[lasts])),
-        stages=order.stages[np.stack([firsts, lasts], axis=1)],
+        numbers=order.numbers[np.stack([firsts, lasts], axis=1)],
         runs=np.where(order.runs[firsts] == order.runs[lasts], order.runs[firsts], SEVERAL_RUNS),
         values=values,
     )

@@ -30,7 +30,7 @@ from frostline.inputs.loggers.profiles import (
     read_values,
 )
 from frostline.inputs.loggers.table import lines_in
-from frostline.inputs.loggers.taken import Taken
+from frostline.inputs.loggers.taken import Taken, word_for
 from frostline.sites import records, serials
 from frostline.sites.stations import Channel, Deployment, Site
 
@@ -82,6 +82,12 @@ class SiteLogger:
                 f"mote {mote} has several loggers in {self._station.name}; give each deployment a"
                 " `logger` of its own, and name this file's with --for"
             )
+        self._taken.slot_of = self._slot_of
+
+    def _slot_of(self, payload: bytes) -> tuple[str, str]:
+        time, values = records.time_and_values(payload)
+        logger = repr((self._station.name, self._deployments[0].logger)).encode()
+        return word_for(logger + time), word_for(values)
 
     def read(self, path: Path, text: list[str] | None = None) -> Logged:
         """Read a logger's file, and pack each row for the deployment in whose time it falls.

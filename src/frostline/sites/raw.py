@@ -22,6 +22,6 @@ class Raw(NamedTuple):
     taken_s: NDArray[np.float64]  # when a mote last took it. NaN in a survey without dates
     taken_by_s: NDArray[np.float64]  # `taken_s`, unless visits show that stamp to be wrong
     last_turns: NDArray[np.intp]  # its place in the order of the records' last readings
-    stages: NDArray[np.int64]  # two columns: the stage of its first reading, and of its last
+    numbers: NDArray[np.int64]  # two columns: the number within its run of its first reading, and of its last
     runs: NDArray[np.int64]  # the run of its readings, or `SEVERAL_RUNS`
     values: NDArray[np.float64]  # a column for each of the station's fields

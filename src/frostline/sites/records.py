@@ -131,6 +131,11 @@ def join(payloads: Sequence[bytes]) -> Records:
     )
 
 
+def time_and_values(payload: bytes) -> tuple[bytes, bytes]:
+    """The bytes of a payload's time, and bytes that stand for all its record's values, in any layout."""
+    return payload[_TIME], payload[_OF_THE_WHOLE] if payload[_LAST] else payload[_NUMBER:]
+
+
 def is_of_one_record(payload: bytes, other: bytes) -> bool:
     """Whether two parts that have the same layout belong to the same record."""
     return all(payload[field] == other[field] for field in (slice(_TIME.start, _NUMBER), _OF_THE_WHOLE))

@@ -252,9 +252,12 @@ def _chosen(
     best, is_good = rivals[firsts][of_cell], flags[rivals] == Flag.good
     differs = is_good & (np.abs(given[rivals] - given[best]) > rounding)
     row, best_row, end = rivals // width, best // width, (keeps[best] < 0).astype(int)
-    is_ordered = raw.stages[row, end] != raw.stages[best_row, end]
-    is_ordered &= (raw.motes[row] == raw.motes[best_row]) | (raw.revisions[row] != raw.revisions[best_row])
-    is_ordered |= (raw.runs[row] == raw.runs[best_row]) & (raw.runs[row] != SEVERAL_RUNS)
+    is_ordered = np.where(
+        (raw.runs[row] == raw.runs[best_row]) & (raw.runs[row] != SEVERAL_RUNS),
+        # Numbers contradict the revisions if a row went in with an outdated site file.
+        (raw.numbers[row, end] < raw.numbers[best_row, end]) == end,
+        raw.revisions[row] != raw.revisions[best_row],
+    )
     is_open = np.isin(of_cell, of_cell[differs & ~(is_ordered & (keeps[best] != 0))])
     flags[rivals[differs | (is_open & is_good)]] = Flag.conflict
     return np.concatenate([found[~has_rivals], rivals[firsts]])
