@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from frostline.drone.archive import open_archive
+from frostline.drone.held_pages import HeldPages
 from frostline.drone.state import SurveyState
 from frostline.drone.streams import Sections
 from frostline.drone.visit_client import VisitClient, VisitFailed
@@ -218,8 +219,9 @@ def test_a_flight_that_meets_nearly_all_can_rely_on_a_backup(nine: Desk) -> None
     nine.kill(8)
     assert "each of motes 8" in nine.fly().stdout and nine.verdicts() == {"complete"}
     assert "if over half a quorum are wiped or retired first" in nine.fly().stdout
-    assert "OLD ARCHIVE: it lacks a flight" not in nine.fly("--retire", 8).stdout
-    assert nine.fly(route=range(3)).exit_code == 0 and nine.verdicts() == {"complete"}
+    assert "All motes have now been met" in nine.fly("--retire", 8).stdout
+    flown = nine.fly(route=range(3))
+    assert flown.exit_code == 0 and "OLD ARCHIVE" not in flown.stdout and nine.verdicts() == {"complete"}
 
 
 @pytest.mark.parametrize("fate", ["wiped", "retired"])
@@ -1658,8 +1660,12 @@ def test_a_roster_that_closes_after_a_lost_reinstatement_does_not_count_on_silen
 
 
 @pytest.mark.parametrize("has_flown_on", [False, True])
-def test_flights_of_an_archive_that_then_proves_old_put_the_next_off_no_more(nine: Desk, has_flown_on: bool):
+def test_flights_of_an_archive_that_then_proves_old_put_the_next_off_no_more(
+    nine: Desk, monkeypatch, has_flown_on: bool
+):
     """The backup meets only motes that the lost roll call wrote off."""
+    # The partition would keep the deadline anyway, for the sake of held readings.
+    monkeypatch.setattr(HeldPages, "debts", lambda *_: [])
     nine.wait(HOUR_S)
     due_at = nine.facts("--trust-clock")["next_flight"]["due_at"]
     back_up(nine)
