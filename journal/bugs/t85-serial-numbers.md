@@ -12,5 +12,12 @@ Every line that is no sound row is searched, as are the headings that are read, 
 ## The option that lost
 Requiring `serial` for every file that states one needs no notes. But it would stop every Campbell, HOBO, GeoPrecision and RBR logger of a running survey at the upgrade.
 
+## A plain file, which states no number
+If a new logger's plain file went in before the site file had that logger, its rows from camp were good values. Release 0.5.0 had flagged them where they lay between the old logger's.
+
+`sites/swaps.py` now flags them as conflicts wherever the archive gives cause. Rows from after the swap that carry the old label put the download that brought them in doubt, back to the last row that the mote took before the swap. The doubt is lifted if the new logger's own rows of those times differ. It is also lifted if the new logger has only later rows, and the old label's rows run on evenly from the first. Rows that alternate with the old logger's are in doubt too.
+
+The cost is that the old logger's last download may be flagged until the new logger's file is home, or until both are submitted again. Two cases have the very same bytes as a sound history, and stay good. One is a file that goes on evenly from the old one's last row, and is never submitted under its own label. The other is a file that lies wholly between the old logger's last row and the swap.
+
 ## The test
 `tests/sites/test_origins.py`, from `test_no_edit_and_no_other_user_makes_the_check_forget` on.

@@ -201,7 +201,13 @@ def test_a_swap_without_labels_is_asked_about_and_the_advice_mends_it(camp):
     camp.site.write_text(SWAPPED)
     give(camp, new, "--for", "new")
     camp.fly(82)
-    assert surface(camp) == {23: -1, 25: -2} and "count as one" not in camp.export()
+    # The new logger's file went in with no label, so the row of hour 23 may be of that file too.
+    assert surface(camp) == new and "count as one" not in camp.export()
+    camp.site.write_text(SWAPPED + correction("discard = true\nup_to_revision = 1"))
+    give(camp, {23: -1, 24: IN_CAMP}, "--for", "old", "--again")
+    give(camp, new, "--for", "new", "--again")
+    camp.fly(83)
+    assert surface(camp) == {23: -1, 25: -2}
 
 
 def test_a_new_label_needs_formerly(camp):
@@ -225,17 +231,43 @@ def test_rows_without_a_label_are_the_first_loggers_unless_another_claims_them(c
 
 
 def test_a_new_loggers_file_from_before_the_edit_is_named_and_the_advice_mends_it(camp):
-    """Without serial numbers it looks just like the old logger's file, so this is a limit of the design."""
     give(camp, old := {20: -1, 21: -1})
     give(camp, new := {23: IN_CAMP, 24: -2})
     camp.site.write_text(SWAPPED)
     camp.fly(81)
-    assert "If they are from 'new'" in camp.export() and 24 not in surface(camp)
+    assert "If they are from 'new'" in camp.export() and not surface(camp).keys() & new.keys()
     camp.site.write_text(SWAPPED + correction("discard = true\nup_to_revision = 1"))
     for label, rows in ("old", old), ("new", new):
         give(camp, rows, "--for", label, "--again")
     camp.fly(82)
     assert surface(camp) == old | {24: -2} and "If they are from" not in camp.export()
+
+
+@pytest.mark.parametrize("then", ["nothing", "the same file", "its later rows"])
+@pytest.mark.parametrize("seed", range(10))
+def test_a_new_loggers_rows_from_camp_are_no_good_values_though_its_file_preceded_the_edit(camp, seed, then):
+    rng = random.Random(seed)
+    give(camp, sound := dict.fromkeys(range(10), -1), hour=10)
+    give(camp, dict.fromkeys(range(last := rng.randint(12, 30)), -1), hour=40)
+    # Nothing shows where a file that goes on from the old one's last row began, unless it is given again.
+    first = rng.choice([hour for hour in range(11, 23) if hour != last or then != "its later rows"])
+    shift = rng.choice([0, 0.25, 0.5])
+    new = {hour + shift: -2 if hour >= 24 else IN_CAMP for hour in range(first, 32)}
+    give(camp, new, hour=40)
+    camp.site.write_text(SWAPPED)
+    if then != "nothing":
+        give(camp, new if then == "the same file" else {40: -2, 41: -2}, "--for", "new", hour=45)
+    camp.fly(81)
+    assert IN_CAMP not in surface(camp).values() and sound.items() <= surface(camp).items()
+    assert "may be from the logger that replaced" in camp.export()
+
+
+def test_a_new_loggers_file_from_camp_alone_is_found_between_the_old_ones_rows(camp):
+    give(camp, old := dict.fromkeys(range(20), -1))
+    give(camp, {hour + 0.5: IN_CAMP for hour in range(17, 23)})
+    camp.site.write_text(SWAPPED)
+    camp.fly(81)
+    assert surface(camp) == old
 
 
 def toa5(serial, hour) -> str:

@@ -13,8 +13,9 @@ from numpy.typing import NDArray
 
 from frostline.drone.numbered import RIGHT_TO_S
 from frostline.sites.raw import Raw
-from frostline.sites.series import Flag, Series, reach_of
+from frostline.sites.series import Flag, Series, reach_of, stand
 from frostline.sites.stations import UNNAMED, Correction, Station
+from frostline.sites.swaps import may_be_of_the_next_logger
 
 
 def doubts_of_origins(station: Station, raw: Raw, flags: NDArray[np.int8], series: Series) -> Iterator[str]:
@@ -44,6 +45,12 @@ def _of_loggers(station: Station, raw: Raw, flags: NDArray[np.int8], withdraw: s
                 f" {one.logger!r}, its rows from out of the ground may be in the series; {withdraw}, and"
                 " submit both files --again"
             )
+    if count := int(may_be_of_the_next_logger(station, raw, stand(flags)).sum()):
+        yield (
+            f"{count:,} records may be from the logger that replaced the one that they name, from its time in"
+            " camp, so they are conflicts. If you have yet to submit the new logger's file with --for, do so."
+            f" If they stay conflicts, {withdraw}, and submit both files --again"
+        )
     for one, later in pairwise(station.deployments):
         same = [
             (its.mote, its.channels, its.every_s, its.columns, its.zone, its.unit) for its in (one, later)

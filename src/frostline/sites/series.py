@@ -16,6 +16,7 @@ from frostline.inputs.loggers.units import CONVERTED_DECIMALS, celsius
 from frostline.sites.earlier import Sides, may_be_of_two_loggers, sides_in
 from frostline.sites.raw import SEVERAL_RUNS, Raw
 from frostline.sites.stations import UNNAMED, Channel, Correction, Station
+from frostline.sites.swaps import may_be_of_the_next_logger
 
 _CORRECTED_DECIMALS = 10  # of values from 1 up, and more of smaller ones. It hides the arithmetic's noise
 # A profile at the survey's depths is rounded more than a record, so one row can differ from itself by this.
@@ -61,6 +62,7 @@ def series_of(station: Station, raw: Raw) -> tuple[Series, NDArray[np.int8]]:
     channels = sorted({*station.fields, *moved_to}) if station.kind == "borehole" else list(station.fields)
     judged = _judged(station, raw, channels)
     is_mixed = may_be_of_two_loggers(station, raw, has_a_value(judged.flags))
+    is_mixed |= may_be_of_the_next_logger(station, raw, stand(judged.flags))
     judged.flags[is_mixed[:, None] & (judged.flags == Flag.good)] = Flag.conflict
     rows = np.flatnonzero(has_a_slot(raw, judged.flags))
     times_s, at_time = np.unique(raw.times_s[rows], return_inverse=True)
@@ -99,6 +101,11 @@ def has_a_slot(raw: Raw, flags: NDArray[np.int8]) -> NDArray[np.bool_]:
     """
     is_suspect = raw.in_doubt | (flags == Flag.withdrawn).any(axis=1)
     return np.asarray((raw.deployments >= 0) & (has_a_value(flags) | ~is_suspect))
+
+
+def stand(flags: NDArray[np.int8]) -> NDArray[np.bool_]:
+    """For each record, whether it has not been withdrawn."""
+    return np.asarray((flags != Flag.withdrawn).all(axis=1))
 
 
 def has_a_value(flags: NDArray[np.int8]) -> NDArray[np.bool_]:
