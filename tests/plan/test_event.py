@@ -1,10 +1,14 @@
 """`plan --event-every`: sensors speed up, the slope fails, and the plan counts the last minutes lost."""
 
+import random
+from collections import Counter
+
 import pytest
 
 from frostline.csv_files import rows_of, write_rows
 from frostline.errors import UserError
 from frostline.formats.reading import is_marked_urgent
+from frostline.sites.records import profile_lengths
 from tests.support.commands import frostline, told_in_json
 
 SITE = [(n, 30 * (n % 4), 30 * (n // 4)) for n in range(12)]
@@ -45,6 +49,44 @@ def test_the_minutes_are_those_of_the_ledger_and_a_decode(tmp_path, site, is_urg
     assert told["worst_minutes"] == pytest.approx(max(minutes), abs=0.01)
     assert 0 < told["offered_to_the_lost"] - told["home_from_the_lost"] == len(minutes) - 1
     assert "usually lost its last" in (tmp_path / "plan/plan.html").read_text()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(3))
+def test_an_event_plays_every_reading_of_every_logger(tmp_path, site, seed):
+    rng = random.Random(seed)
+    loggers = [(rng.randrange(4), rng.choice([3, 40, 70]), rng.choice([5, 30, 60])) for _ in range(5)]
+    (declared := tmp_path / "site.toml").write_text(
+        "".join(
+            f'[[borehole]]\nname = "B{number}"\nevery = "{minutes}min"\n'
+            f"deployment = [{{ mote = {mote}, depths_m = {list(range(depths))} }}]\n"
+            for number, (mote, depths, minutes) in enumerate(loggers)
+        )
+    )
+    event = "--event-every", "10min", "--event-hours", 0.5, "--event-percent", 100
+    plan_of(site, "--site", declared, *event, out=tmp_path / "plan")
+    wanted = Counter()
+    for mote, depths, minutes in loggers:
+        wanted[mote] += len(profile_lengths(depths)) * (30 // min(minutes, 10) + 1)
+    assert offers_in(tmp_path / "plan") == wanted
+
+
+@pytest.mark.slow
+def test_long_strings_with_no_site_file_speed_up_by_whole_records(tmp_path, site):
+    event = "--event-every", "10min", "--event-hours", 0.5, "--event-percent", 100
+    plan_of(site, "--every", "1h", "--thermistors", 100, "--boreholes", 14, *event, out=tmp_path / "plan")
+    assert sorted(offers_in(tmp_path / "plan").values()) == [7 * 4] * 10 + [2 * 7 * 4] * 2
+    with pytest.raises(UserError, match="how many readings make one record"):
+        frostline("plan", tmp_path / "plan/scenario.toml", *event, "--out", tmp_path / "again")
+
+
+def plan_of(site, *options, out):
+    return frostline("plan", site, *QUICKLY[2:], "--tries", 0, *options, "--out", out)
+
+
+def offers_in(plan) -> Counter:
+    """How many readings each mote was offered in the plan's first event."""
+    return Counter(int(row["mote"]) for row in rows_of(plan / "event-1/ledger.csv") if float(row["at"]) >= 2)
 
 
 @pytest.mark.parametrize(

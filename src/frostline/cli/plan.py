@@ -24,7 +24,7 @@ from frostline.cli.options import (
 )
 from frostline.cli.progress import status_line
 from frostline.cli.radio_options import radio_options
-from frostline.cli.sampling_options import Words, flash_option, sampling_options, visited_option
+from frostline.cli.sampling_options import Words, flash_option, may_be_split, sampling_options, visited_option
 from frostline.errors import UserError
 from frostline.formats.origin import Origin
 from frostline.formats.survey import DIRECT, MOTES_MAX
@@ -192,6 +192,11 @@ def plan(
 
     with status_line(is_logged=not as_json) as say:
         proposal = read(options, say=say)
+    if event and proposal.is_scenario and may_be_split(proposal.scenario.record_bytes):
+        raise UserError(
+            "a scenario does not say how many readings make one record, which an event needs; plan it from"
+            " the layout, with --thermistors or --site"
+        )
     places_m = [_place("--landslide", text, proposal.site) for text in landslides]
     take_offs_m = [_place("--take-off", text, proposal.site) for text in take_offs]
     if sleep_ua and proposal.scenario.link_layer == DIRECT:

@@ -83,6 +83,12 @@ def _mean_of(lengths: list[int]) -> int:
     return -(-sum(lengths) // len(lengths))
 
 
+def may_be_split(mean_bytes: int) -> bool:
+    """Whether readings of this mean length may be the parts of long profiles."""
+    profiles = (profile_lengths(depths, is_plain=True) for depths in range(1, CHANNELS_MAX + 1))
+    return any(len(one) > 1 and _mean_of(one) == mean_bytes for one in profiles)
+
+
 class Words(NamedTuple):
     """The options that say what a site logs. Each is None if the command was not given it."""
 
@@ -110,15 +116,14 @@ class Words(NamedTuple):
 
         A survey keeps its readings' mean length, but not how many readings make one long profile.
         """
-        profiles = (profile_lengths(depths, is_plain=True) for depths in range(1, CHANNELS_MAX + 1))
-        may_be_split = any(len(one) > 1 and _mean_of(one) == mean_bytes for one in profiles)
-        if may_be_split and self.every and not (self.thermistors or self.record_bytes or self.site_file):
+        has_a_length = self.thermistors or self.record_bytes or self.site_file
+        if self.every and not has_a_length and may_be_split(mean_bytes):
             raise UserError("a long profile is several readings, so give --thermistors or --record-bytes too")
 
     def sampling(
         self, motes: int, k: int | None, depths: tuple[float, ...] | None, usual_bytes: int = PAYLOAD_BYTES
     ) -> "Sampling":
-        from frostline.plan.sampling import Sampling
+        from frostline.plan.sampling import Logger, Sampling
 
         if self.site_file:
             return self._of_the_site(self.site_file, motes)
@@ -137,7 +142,8 @@ class Words(NamedTuple):
         else:
             raise UserError("--every is missing; say how often each borehole logs, as in --every 10min")
         at_once = boreholes * len(lengths) if self.every else 0
-        return Sampling(each * boreholes, _mean_of(lengths), each * -(-boreholes // motes), at_once)
+        loggers = (Logger(None, len(lengths), HOUR_S * len(lengths) / each),) * boreholes
+        return Sampling(each * boreholes, _mean_of(lengths), each * -(-boreholes // motes), at_once, loggers)
 
     @property
     def motes(self) -> int | None:
@@ -148,7 +154,7 @@ class Words(NamedTuple):
 
     @staticmethod
     def _of_the_site(path: Path, motes: int) -> "Sampling":
-        from frostline.plan.sampling import Sampling
+        from frostline.plan.sampling import Logger, Sampling
         from frostline.sites.site_file import read_site
 
         refuse_options(
@@ -162,6 +168,17 @@ class Words(NamedTuple):
         )
         if traffic.motes > ids_max(motes):
             raise UserError(f"{path} names mote {traffic.motes - 1:,}, and the survey has only {motes:,}")
+        deployed = [
+            (one, Logger(one.mote, len(station.lengths(one)), one.every_s))
+            for station in site.stations.values()
+            for one in station.deployments
+            if one.mote < motes
+        ]
+        at_each_change = (
+            tuple(logger for one, logger in deployed if one.from_s <= at_s < one.until_s)
+            for at_s in sorted({one.from_s for one, _ in deployed})
+        )
+        loggers = max(at_each_change, key=lambda some: sum(one.per_hour for one in some), default=())
         return Sampling(
-            traffic.readings_per_hour, traffic.payload_bytes, traffic.busiest_mote_per_hour, at_once
+            traffic.readings_per_hour, traffic.payload_bytes, traffic.busiest_mote_per_hour, at_once, loggers
         )

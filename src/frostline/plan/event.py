@@ -7,7 +7,7 @@ the moment in a round at which the slope fails, so the event is played a few tim
 
 import math
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
 from pathlib import Path
 from statistics import median
@@ -23,6 +23,7 @@ from frostline.drone.decode import decode
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.plan.landslides import Landslide
+from frostline.plan.sampling import Logger, Sampling
 from frostline.plan.site import Site
 from frostline.record.ledger import Offer, UrgentOffer
 from frostline.sim.faults import Destroy
@@ -38,7 +39,7 @@ _FLIGHT_AFTER_S = HOUR_S  # by when the survivors have stored all that the dead 
 class Event(NamedTuple):
     """How the team expects its sensors to speed up before a slope fails."""
 
-    every_s: float  # between the readings of a sensor that has sped up
+    every_s: float  # between the records of a sensor that has sped up
     hours: float
     percent: int  # of the motes. Those nearest to the slope speed up, and all read at the same moments
     is_urgent: bool
@@ -59,7 +60,7 @@ class EventLoss(NamedTuple):
 
     def describe(self) -> str:
         event = self.event
-        kind = "an urgent reading" if event.is_urgent else "a reading"
+        kind = "an urgent record" if event.is_urgent else "a record"
         every = f"{event.every_s / 60:g} min" if event.every_s >= 60 else f"{event.every_s:g} s"
         refused = f", and {self.refused:,} were refused" if self.refused else ""
         return (
@@ -82,10 +83,16 @@ class EventTrials:
     """
 
     def __init__(
-        self, scenario: ResolvedScenario, site: Site, slides: Sequence[Landslide], event: Event
+        self,
+        scenario: ResolvedScenario,
+        site: Site,
+        slides: Sequence[Landslide],
+        event: Event,
+        sampling: Sampling | None,
     ) -> None:
         self.names = [f"event-{number + 1}" for number in range(len(_FAILS_LATER_S))]
         self._calm, self._site, self._event = replace(scenario, basin=site.basin), site, event
+        self._sampling = sampling
         self._slides = dict(zip(self.names, slides, strict=False))
         ends_s = _BEGINS_S + event.hours * HOUR_S
         self._fails_s = {name: ends_s + _FAILS_LATER_S[at] for at, name in enumerate(self.names)}
@@ -94,7 +101,9 @@ class EventTrials:
         return (self._fails_s[name] + _FLIGHT_AFTER_S) / HOUR_S
 
     def play(self, name: str, run: Path, on_progress: Callable[[float], None]) -> None:
-        played = _with_event(self._calm, self._site, self._slides[name], self._event, self._fails_s[name])
+        played = _with_event(
+            self._calm, self._site, self._slides[name], self._event, self._fails_s[name], self._sampling
+        )
         Simulator(played, run, DEFAULT_PROTOCOL).run(None, on_progress)
 
     def read(self, out: Path, jobs: int) -> EventLoss:
@@ -123,24 +132,45 @@ class _Fate(NamedTuple):
 
 
 def _with_event(
-    calm: ResolvedScenario, site: Site, slide: Landslide, event: Event, fails_s: float
+    calm: ResolvedScenario,
+    site: Site,
+    slide: Landslide,
+    event: Event,
+    fails_s: float,
+    sampling: Sampling | None,
 ) -> ResolvedScenario:
+    """The scenario with the event's traffic. Loggers whose motes are unknown are put nearest to the slope."""
     motes, flight_s = len(site.basin), fails_s + _FLIGHT_AFTER_S
-    nearest = np.argsort(distances_m(site.points, np.array(slide.place_m)), kind="stable")
-    fast = set(nearest[: math.ceil(event.percent * motes / 100)].tolist())
+    nearest = np.argsort(distances_m(site.points, np.array(slide.place_m)), kind="stable").tolist()
+    fast = set(nearest[: math.ceil(event.percent * motes / 100)])
     calm, rng = replace(calm, traffic=None), stream(calm.seed, "event")
-    usual = (
-        one for hour in range(math.ceil(flight_s / HOUR_S)) for one in calm.offers_in(hour, is_full=True)
-    )
-    offers = [one for one in usual if one.at_s < (_BEGINS_S if one.mote in fast else fails_s)]
-    kind = UrgentOffer if event.is_urgent else Offer
-    for step in range(math.ceil((fails_s - _BEGINS_S) / event.every_s)):
-        for mote in sorted(fast):
-            payload = rng.randbytes(calm.record_bytes).ljust(PAYLOAD_BYTES, b"\0")
-            offers.append(kind(_BEGINS_S + step * event.every_s, mote, payload))
+
+    def usual_until_s(mote: int) -> float:
+        return _BEGINS_S if mote in fast else fails_s
+
+    def logged(mote: int, one: Logger, from_s: float, until_s: float, kind: type[Offer]) -> Iterator[Offer]:
+        for step in range(math.ceil((until_s - from_s) / one.every_s)):
+            for _ in range(one.readings):
+                payload = rng.randbytes(calm.record_bytes).ljust(PAYLOAD_BYTES, b"\0")
+                yield kind(from_s + step * one.every_s, mote, payload)
+
+    offers: list[Offer] = []
+    if loggers := sampling.loggers_on(nearest) if sampling else {}:
+        for mote, its in sorted(loggers.items()):
+            offers += (offer for one in its for offer in logged(mote, one, 0, usual_until_s(mote), Offer))
+    else:  # only the rate is known, so each mote has one sensor whose record is one reading
+        loggers = {mote: [Logger(mote, 1, math.inf)] for mote in fast}
+        for hour in range(math.ceil(flight_s / HOUR_S)):
+            offers += (
+                one for one in calm.offers_in(hour, is_full=True) if one.at_s < usual_until_s(one.mote)
+            )
+    for mote in sorted(fast):
+        for one in loggers.get(mote, ()):
+            quick = one._replace(every_s=min(one.every_s, event.every_s))
+            offers += logged(mote, quick, _BEGINS_S, fails_s, UrgentOffer if event.is_urgent else Offer)
     traffic = defaultdict(list)
-    for one in sorted(offers):
-        traffic[int(one.at_s // HOUR_S)].append(one)
+    for offer in sorted(offers):
+        traffic[int(offer.at_s // HOUR_S)].append(offer)
     lost = Destroy(number=0, at_s=fails_s, motes=tuple(np.flatnonzero(slide.lost).tolist()), until_s=None)
     flight = FlightPlan(0, flight_s, tuple(range(motes)), roll_call=False)
     return replace(

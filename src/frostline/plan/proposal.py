@@ -5,6 +5,7 @@ It is read from a scenario, or from an outline or layout together with the comma
 
 from collections.abc import Callable
 from dataclasses import dataclass, replace
+from functools import cached_property
 from pathlib import Path
 from typing import NamedTuple
 
@@ -88,6 +89,11 @@ class Proposal:
     def range_m(self) -> float:
         return self.radio.range_m if self.radio else self.site.range_m
 
+    @cached_property
+    def sampling(self) -> Sampling | None:
+        """What the site logs, if the team has said more of that than a rate."""
+        return self.options.every(self.scenario.deployed) if self.options.every else None
+
     @property
     def antenna_m(self) -> float:
         return self.options.antenna_m or ANTENNA_M
@@ -114,8 +120,7 @@ class Proposal:
     def describe_settings(self) -> list[str]:
         survey = self.scenario.survey(DEFAULT_PROTOCOL, b"")
         given = survey if self.is_scenario else self.options
-        every = self.options.every
-        shortfalls = describe_shortfalls(survey, every(survey.deployed)) if every else []
+        shortfalls = describe_shortfalls(survey, self.sampling) if self.sampling else []
         return [*describe_size(survey), *shortfalls, *describe_settings(survey, given.quorum, given.holders)]
 
     def describe_ground(self) -> str:

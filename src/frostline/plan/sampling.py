@@ -3,8 +3,9 @@
 journal/small-sites.md has the reasons.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import replace
+from itertools import cycle
 from math import ceil
 from statistics import fmean
 from typing import NamedTuple
@@ -33,6 +34,18 @@ _DYING_SHARE = 0.2  # of the motes, evenly over a window, through which sealing 
 _STAGES = 8  # of that, at which the shares' thickness is worked out
 
 
+class Logger(NamedTuple):
+    """One logger's part in the traffic."""
+
+    mote: int | None  # or None, if the team has not said where it is
+    readings: int  # that make one record
+    every_s: float
+
+    @property
+    def per_hour(self) -> float:
+        return self.readings * HOUR_S / self.every_s
+
+
 class Sampling(NamedTuple):
     """How many readings the sensors offer, and how long they are.
 
@@ -43,10 +56,18 @@ class Sampling(NamedTuple):
     record_bytes: int  # of the mean payload, without its trailing zeros
     busiest_mote_per_hour: float
     at_once: int = 0  # readings, if every sensor logs at the same moment
+    loggers: tuple[Logger, ...] = ()
 
     @property
     def k(self) -> int:
         return ceil(round(self.readings_per_hour, 6))
+
+    def loggers_on(self, motes: Sequence[int]) -> dict[int, list[Logger]]:
+        """Each mote's loggers. Those that have no mote are dealt out in the order of `motes`."""
+        found: dict[int, list[Logger]] = {}
+        for one, dealt in zip(self.loggers, cycle(motes), strict=False):
+            found.setdefault(dealt if one.mote is None else one.mote, []).append(one)
+        return found
 
 
 def window_for(visit_hours: float) -> int:

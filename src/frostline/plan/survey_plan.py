@@ -75,7 +75,7 @@ class SurveyPlan:
             CALM_RUN: _Run(trial.play_calm, hours),
             _LANDSLIDE_RUN: _Run(trial.play_landslide, TRIAL_HOURS),
         }
-        if events := EventTrials(scenario, site, trial.slides, event) if event else None:
+        if events := EventTrials(scenario, site, trial.slides, event, proposal.sampling) if event else None:
             runs |= {name: _Run(partial(events.play, name), events.hours_of(name)) for name in events.names}
         _play(runs, out, workers, partial(meanwhile, trial), say)
         self.calm = CalmRun(site, out / CALM_RUN, sleep_ua)
