@@ -20,11 +20,15 @@ LEGS = 3  # each ends with a flight over all motes
 
 
 class Times:
-    """Each mote's clock steps only one way unless its host sees the step, or else no visit could find it."""
+    """Each mote's clock steps only one way unless its host sees the step, or else no visit could find it.
+
+    With an even seed, some readings reach the office too.
+    """
 
     def __init__(self, folder: Path, patch: pytest.MonkeyPatch, seed: int) -> None:
         self.field, self.rng, self.told = LateField(folder, patch), random.Random(seed), []
         self.field.fly_as("drone", "--trust-clock")
+        self.uplink = None if seed % 2 else random.Random(seed)
         self.back_up(0)
         shutil.copytree(folder / "drone", folder / "other")
 
@@ -55,6 +59,8 @@ class Times:
             taken = [field.offer(mote) for mote in field.hosts if rng.random() < 0.7]
             field.withheld.update(one for one in taken if rng.random() < 0.3)
             field.wait(rng.uniform(200, 1500))
+            if self.uplink:
+                field.send_to_the_office(self.uplink.sample(list(field.taken_s), min(len(field.taken_s), 3)))
 
     def hours(self, mote: int) -> float:
         return (-1) ** mote * self.rng.choice([0.1, 1, 5, 100]) * self.rng.uniform(0.8, 1.2)

@@ -1,5 +1,6 @@
 """A survey on a desk whose flights can be made to miss any readings, as if their sources had erased them."""
 
+from contextlib import closing
 from math import inf
 from pathlib import Path
 
@@ -11,7 +12,10 @@ from frostline.drone.archive.with_office import open_with_office
 from frostline.drone.clock_check import allowed_s
 from frostline.drone.merging.merge import merge_archives
 from frostline.formats.numbers import number_in
-from frostline.formats.reading import salt_of
+from frostline.formats.reading import raw_of, salt_of
+from frostline.formats.survey import PAYLOAD_BYTES
+from frostline.office.core import Memory, Outcome
+from frostline.office.store import Store
 from tests.support.statements import Field
 
 MINUTE_S = 61
@@ -46,6 +50,11 @@ class LateField(Field):
 
     def merge(self, team: str) -> None:
         merge_archives(self.path, [self.folder / team / ARCHIVE], self.settings)
+
+    def send_to_the_office(self, readings: list[str]) -> None:
+        raws = [raw_of(one, bytes(range(PAYLOAD_BYTES))) for one in readings]
+        with closing(Store(self.path, self.settings)) as store:
+            store.save(Outcome(raws, [], []), Memory(at_s=self.now_s), 0)
 
     def at_home(self):
         with open_with_office(self.path) as archive:
