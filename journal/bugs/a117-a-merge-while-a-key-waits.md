@@ -6,4 +6,6 @@
 
 **Cause.** `combined`, in `drone/merging/branches.py`, doubts the retirements if a key waits and some mote is retired in only one archive. It does so even if the archive that made the key had retired that mote first. The record then has that doubt but no missed visit, which `SurveyState._doubt` takes for the record of an earlier release. So it notes a visit of unknown time, which no merge can explain.
 
-**Tests.** Both tests of `tests/known/test_merges_while_a_key_waits.py` are expected to fail after such a merge.
+**Fix.** A retirement casts no doubt on a waiting key if every archive that has the key has the retirement too.
+
+**Tests.** `tests/drone/test_merges_while_a_key_waits.py`.

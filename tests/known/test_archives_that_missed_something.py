@@ -82,7 +82,6 @@ def test_a_lasting_verdict_outlasts_an_undecoded_batch_that_spans_its_hour(tmp_p
         assert verdict == "complete"
 
 
-@known_bug("S90")
 def test_a_first_sortie_warns_that_its_archive_missed_a_flight(tmp_path, monkeypatch):
     field, backup = Field(tmp_path, monkeypatch), tmp_path / "backup.sqlite"
     field.fly()
@@ -93,5 +92,4 @@ def test_a_first_sortie_warns_that_its_archive_missed_a_flight(tmp_path, monkeyp
     shutil.copy(backup, field.path)
     said = field.fly("--trust-clock", "--sortie", "1/2", route=range(4)).stdout
     assert "4 of 6 motes met" in said
-    with promised():
-        assert "OLD ARCHIVE" in said
+    assert "OLD ARCHIVE" in said

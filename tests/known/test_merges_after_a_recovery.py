@@ -33,7 +33,7 @@ def test_a_routine_flight_with_the_archive_from_before_a_recovery_is_no_conflict
         assert not needs_recovery(merged)
 
 
-@pytest.mark.parametrize("was_warned", [False, pytest.param(True, marks=known_bug("A116"))])
+@pytest.mark.parametrize("was_warned", [False, True])
 def test_nor_is_one_teams_roll_call_after_a_recovery(teams, was_warned):
     if was_warned:
         assert "OLD ARCHIVE" in teams.fly("a").stdout
@@ -43,5 +43,4 @@ def test_nor_is_one_teams_roll_call_after_a_recovery(teams, was_warned):
     teams.fly("a", "--retire", 6, "--roll-call")
     assert "OLD ARCHIVE" in teams.fly("b").stdout
     merged = teams.merge("a", "b")
-    with promised():
-        assert not needs_recovery(merged)
+    assert not needs_recovery(merged)

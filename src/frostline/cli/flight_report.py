@@ -115,13 +115,7 @@ def facts_of(
         "roster": {"version": roster.version, "motes": roster.size, "called": flight.roll_call is not None},
         "roll_call": flight.roll_call and flight.roll_call._asdict(),
         "briefed": None if flight.briefed is None else len(flight.briefed),
-        "has_old_record": flight.has_met_a_newer_roster,
-        "has_missed_a_flight": flight.rosters.staleness.upholders is not None,
-        "has_lacked_a_flight": flight.has_lacked_a_flight,
-        "not_told_fetched": sorted(flight.notices.held_up),
-        "surely_lacks_a_flight": flight.rosters.staleness.surely_lacks_a_flight(flight.rosters.clocks),
-        "yet_to_meet": sorted(flight.rosters.yet_to_uphold(survey)),
-        "newer_rosters": sorted(flight.newer_rosters),
+        **archive_facts(flight, survey),
         "replaced": sorted(flight.replaced),
         "twins": sorted(flight.twins - flight.other_boards.keys()),
         "other_boards": [
@@ -137,6 +131,20 @@ def facts_of(
         "retired_but_heard": sorted(flight.rosters.members.retired.intersection(flight.decoder.heard)),
         "damage": archive.damage(),
         "folder": str(archive.path.parent),
+    }
+
+
+def archive_facts(flight: Flight, survey: Survey) -> dict[str, Any]:
+    """What a flight, or its sorties so far, have shown of the archive's age, and whom it could not tell."""
+    staleness = flight.rosters.staleness
+    return {
+        "has_old_record": flight.has_met_a_newer_roster,
+        "has_missed_a_flight": staleness.has_missed_a_flight,
+        "has_lacked_a_flight": flight.has_lacked_a_flight,
+        "not_told_fetched": sorted(flight.notices.held_up),
+        "surely_lacks_a_flight": staleness.surely_lacks_a_flight(flight.rosters.clocks),
+        "yet_to_meet": sorted(flight.rosters.yet_to_uphold(survey)),
+        "newer_rosters": sorted(flight.newer_rosters),
     }
 
 

@@ -11,6 +11,7 @@ from typing import Any
 from frostline.cli.drone_folder import keep_note, keep_site_file, make_drone_folder
 from frostline.cli.flight_report import (
     add_visits,
+    archive_facts,
     facts_of,
     lines_of,
     show_progress,
@@ -139,6 +140,7 @@ def _paused_facts(
         "quorum": survey.quorum,
         "is_dated": True,
         "clock": _clock_facts(flight, orders),
+        **archive_facts(flight, survey),
     }
 
 

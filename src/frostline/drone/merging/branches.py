@@ -421,6 +421,9 @@ def combined(tips: Sequence[Branch], numbers: Mapping[FlightKey, int], survey: S
     by_rosters = [own for own in records if all(_allows_for_rosters(own, other) for other, _ in kept)]
     leaders = [own for own in by_rosters if all(_allows_for_keys(own, other) for other, _ in kept)]
     merged = deepcopy((leaders or records)[-1])
+    # A key that waits already shuts out the motes that were retired in every state that has it.
+    with_the_key = [one for one in records if merged.keys.next_key_epoch in one.keys.key_epochs]
+    may_get_the_key = disputed - set.intersection(*(one.members.retired for one in with_the_key))
     if len(every) > 1:
         _pool(merged, [*kept, *partial], clocks)
         _pool_doubts(merged, [one._replace(rosters=record) for one, record in kept], every)
@@ -428,7 +431,7 @@ def combined(tips: Sequence[Branch], numbers: Mapping[FlightKey, int], survey: S
     ids = max([survey.motes, *(mote + 1 for mote in taken_back)])  # the survey's file may be an old one
     merged.reinstate(replace(survey, added=ids - survey.deployed), taken_back)
     merged.members.note_disputed(disputed)
-    if disputed and merged.keys.next_key_epoch > merged.keys.key_epoch:
+    if may_get_the_key and merged.keys.next_key_epoch > merged.keys.key_epoch:
         merged.keys.doubt_retirements()
     for one in tips:  # damage took its record, and with it the orders of these flights
         if unknown := set.intersection(*(set(one.beyond(other)) for other, _ in kept)):

@@ -223,6 +223,7 @@ class Staleness(Struct):
 
     def note_recovery(self, version: int) -> None:
         self.outdated_by, self.is_lost, self.is_forked = set(), False, False
+        self.strange_digests = set()  # whose rosters no merge need account for any more
         self.upholders, self.recovered_version, self.allows_unnamed = None, version, True
         self.upheld_s = LAST_S  # `bring_back_to` or `date_recovery` dates it
 

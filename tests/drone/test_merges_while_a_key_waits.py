@@ -3,11 +3,10 @@
 import pytest
 
 from tests.support.drone.teams import Teams
-from tests.support.known import known_bug, promised
 
 pytestmark = [
     pytest.mark.slow,
-    pytest.mark.parametrize("has_merged", [False, pytest.param(True, marks=known_bug("A117"))]),
+    pytest.mark.parametrize("has_merged", [False, True]),
 ]
 
 
@@ -26,8 +25,7 @@ def teams(tmp_path, monkeypatch, has_merged):
 
 def test_the_next_good_roll_call_finishes_the_change(teams):
     said = teams.fly("a", "--roll-call").stdout
-    with promised():
-        assert "the key is NOT changed" not in said
+    assert "the key is NOT changed" not in said
 
 
 def test_a_merge_that_has_every_flight_misses_none(teams):
@@ -36,5 +34,4 @@ def test_a_merge_that_has_every_flight_misses_none(teams):
     teams.fly("a")
     teams.fly("b", over=range(4))
     merged = teams.merge("a", "b")
-    with promised():
-        assert not merged.orders.rosters.staleness.has_missed_a_flight
+    assert not merged.orders.rosters.staleness.has_missed_a_flight
