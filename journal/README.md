@@ -198,6 +198,7 @@ Of designs that have been replaced:
 ### Gateways and the office
 - [How a gateway gets every page](gateway.md)
 - [The office: where its readings live, and how they are published](office.md)
+- [How the office's file keeps what it has acknowledged](office-file.md)
 - [When the office calls a mote silent](naming-silences.md)
 - [Leads on gateways that did not repeat](leads-tried-on-gateways.md)
 

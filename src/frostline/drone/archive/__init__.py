@@ -7,7 +7,7 @@ pages still short of rank), and the drone's record of rosters. It holds no key. 
 built up from `record`, `queries` and `updates`. `file` opens it, and has `salvage` or `earlier` read one that
 is damaged or old. They and a merge make a new one through `building`. `sources` accounts for each mote's
 readings, with `placing` and `refused`. `with_office` adds the readings that came through gateways, from
-`office_file`.
+`office_file`, which `office_access` opens and `office_repair` repairs.
 """
 
 from frostline.drone.archive.file import open_archive, open_for_flight
