@@ -24,7 +24,7 @@ Only the last was built. The others were rejected by reasoning.
 **Room is reserved before a commit.** Otherwise a full disk could take an upload into the log, and then fail to move it into the file.
 
 ## What flipped bits found
-Three cases passed my first version. A flip in the index's copy of a time hid a sound row, so the reader now compares sums of the index and the table. A flip in the header made SQLite refuse writes. A flip in a page's kind or count cost all its 35 rows, which are now read anyway. After that, none of 1,150 random flips cost more than one reading, and each loss was reported.
+Three cases passed my first version. A flip in the index's copy of a time hid a sound row, so the reader now compares sums of the index and the table. A flip in the header made SQLite refuse writes. A flip in a page's kind or count cost all its 35 rows, which are now read anyway. Of 2,700 further random flips, one still hid 23 readings from a reader: it changed a mote's id in the index, which the sums left out. With that added, none of 12,048 flips of that index's page hides a reading.
 
 ## The cost
 `python -m benchmarks.office --hours 12 --publishing-s 10` has 144,000 readings. The two versions ran in turn, twice each, on a server with a load of about 25 on 32 cores. The new one also has the index for [O11](bugs/o11-influx-value-and-flag.md) and [O12](bugs/o12-one-refusal-stopped-the-queue.md).

@@ -173,7 +173,9 @@ def test_no_damage_stops_the_gateway_and_each_batch_is_sent_or_reported(options,
             service._disk.renew()
             line += drain(service._disk)[0]
         sent = {one for upload in line for one in upload.batches}
-        intact = {one for one in batches if len(one.content) < 100 and one.content in spoilt}
+        intact = {
+            one for one in batches if len(one.content) < 100 and one.content not in raw[at & ~4_095 :][:4_096]
+        }
         assert new in sent <= {new, *batches} and not service.status()["waiting_bytes"], at
         assert len(batches - sent) <= 1 if turn % 6 else intact <= sent, at
         assert len(batches - sent) <= line[-1].heartbeat.lost_batches or "damaged" in str(service.troubles())

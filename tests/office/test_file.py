@@ -204,9 +204,8 @@ def test_no_flipped_bit_or_cut_hides_a_reading_unsaid(desk):
     sent = desk.send(desk.new(120))
     desk.stop()
     raw = desk.file.read_bytes()
-    used = [at for at, byte in enumerate(raw) if byte]
-    for at in desk.rng.sample(used, 150) + list(range(16, 100, 2)):
-        desk.file.write_bytes(raw[:at] + bytes([raw[at] ^ 1 << desk.rng.randrange(8)]) + raw[at + 1 :])
+    for at in [at for at in desk.rng.sample(range(len(raw)), 450) if raw[at]] + list(range(16, 100, 2)):
+        desk.file.write_bytes(raw[:at] + bytes([raw[at] ^ 1 << at % 8]) + raw[at + 1 :])
         with suppress(UserError):  # a flip in the fingerprint, with no survey at hand to tell
             found, is_said = desk.exported()
             assert found == sent or (is_said and len(sent - found) < 40), at
@@ -303,3 +302,15 @@ def test_the_files_of_0_6_0_open_whole_and_publish_under_the_same_ids(tmp_path):
         office.kill()
         office.archive.with_name(FILES[1] + "-wal").unlink()
         assert sorted(office.archived()) == sorted(told["acknowledged"])
+
+
+def test_no_flip_in_the_index_by_which_readers_find_rows_hides_one(desk):
+    sent = desk.send(desk.new(20))
+    desk.stop()
+    with closing(sqlite3.connect(desk.file)) as file:
+        [(page,)] = file.execute("SELECT rootpage FROM sqlite_master WHERE name = 'readings_by_mark'")
+    raw = desk.file.read_bytes()
+    for at in range(page * PAGE - 120, page * PAGE - 90):  # three entries
+        for bit in range(8):
+            desk.file.write_bytes(raw[:at] + bytes([raw[at] ^ 1 << bit]) + raw[at + 1 :])
+            assert desk.exported() == (sent, False), (at, bit)

@@ -45,6 +45,7 @@ _WAITS_S = 60  # for another writer
 _SETTLES_WITHIN_S = 120.0  # or another program is taken to be keeping a transaction open
 _TRY_S = 0.05  # of one try at moving the log, during which nothing else can be written
 _CACHE_KIB = 256 << 10  # of a reader. Rows lie in the order of arrival, and are read mote by mote
+_BY_MARK = "INDEXED BY readings_by_mark WHERE mote = ? AND mark < ? AND at_s BETWEEN ? AND ?"
 
 _Answer = TypeVar("_Answer")
 
@@ -135,15 +136,16 @@ class OfficeReader:
         """The sources, by the index, which is compared with the table lest its damage hide a sound row."""
 
         def read(connection: sqlite3.Connection) -> Contents:
-            sums = "count(at_s), total(CAST(at_s AS INT)), total(mark), total(number)"
-            by_index, sources = [0.0] * 4, list[int]()
+            is_typed = "typeof(mark) = 'integer' AND typeof(at_s) = 'real'"
+            sums = f"total({is_typed}), total(CAST(at_s AS INT)), total(mark), total(number), total(mote)"
+            by_index, sources = [0.0] * 5, list[int]()
             following = "SELECT min(mote) FROM readings INDEXED BY readings_by_mark WHERE mote > ?"
-            of_one = f"SELECT {sums} FROM readings INDEXED BY readings_by_mark WHERE mote = ?"
+            of_one = f"SELECT {sums} FROM readings {_BY_MARK}"  # since damage may mislead only some searches
             while (mote := connection.execute(following, sources[-1:] or [-inf]).fetchone()[0]) is not None:
                 if not isinstance(mote, int) or (sources and mote <= sources[-1]):
                     raise Damaged
                 sources.append(mote)
-                found = connection.execute(of_one, (mote,)).fetchone()
+                found = connection.execute(of_one, (mote, inf, -inf, inf)).fetchone()
                 by_index = [one + other for one, other in zip(by_index, found, strict=True)]
             query = f"SELECT {sums}, max(CAST(came_s AS REAL)) FROM readings NOT INDEXED"
             *by_table, came_s = connection.execute(query).fetchone()
@@ -161,8 +163,7 @@ class OfficeReader:
         def read(connection: sqlite3.Connection) -> list[Row]:
             now = OfficeHead(*connection.execute("SELECT * FROM head").fetchone())
             below = mark if now == head else inf  # or the marks speak of a flight that the reader lacks
-            query = f"""{ARRIVALS} INDEXED BY readings_by_mark
-                WHERE mote = ? AND mark < ? AND at_s BETWEEN ? AND ? AND +number <= ?"""
+            query = f"{ARRIVALS} {_BY_MARK} AND +number <= ?"
             return _checked(connection.execute(query, (mote, below, from_s, until_s, self.last)).fetchall())
 
         return self.ask(read)
