@@ -46,6 +46,8 @@ On a desk with six motes, each with six new readings, for each mote and flight:
 
 The 24 bytes are 0.8 ms at 250 kbit/s. A mote's registers grow from 143 to 147 bytes of values, and are written once more when its clock steps or is found wrong. Energy was not measured apart from that.
 
+On `benchmarks/long_survey.py --days 3`, with 3,000 motes and no rows of visits, `health` took 1.1 s of processor in 0.6.0 and 1.4 s now, and an export 6.6 s and 7.9 s. That is one run of each on a busy machine, and includes the other changes since that release.
+
 ## What is left
 - A reading of a boot that no visit met still goes by flights, and has both faults of M64.
 - If a mote dies or is wiped before the archive meets it again, nothing shows what a lacking visit found. Its readings are then like those of a mote that no visit has checked.
