@@ -86,7 +86,7 @@ def test_one_that_is_stopped_at_any_rename_is_all_new_or_says_that_it_is_torn(
     signal.signal(signal.SIGINT, before)
 
 
-def test_a_sound_archive_replaces_any_selection_by_any_other_after_a_merge(tmp_path):
+def test_a_sound_archive_replaces_any_selection_by_a_wider_one_after_a_merge(tmp_path):
     path = season(tmp_path / "drone" / "archive.sqlite")
     other = add_flight(shutil.copyfile(path, path.with_name("other")), 50, [])
     add_flight(path, 60, [LATE, reading(1, 50, payload=PROBE.pack([85, 0.1234, -1], at(6.5)))])
@@ -94,7 +94,22 @@ def test_a_sound_archive_replaces_any_selection_by_any_other_after_a_merge(tmp_p
         export(path, name, *DAY, "--borehole", 1)
     merge_archives(path, [other], SURVEY)
     for name, options in SELECTIONS.items():
-        assert files_in(export(path, name, *options)) == files_in(export(path, f"fresh {name}", *options))
+        if name == "another":
+            before = files_in(tmp_path / name)
+            with pytest.raises(UserError, match="24 readings that this export's motes and times leave out"):
+                export(path, name, *options)
+            assert files_in(tmp_path / name) == before
+        else:
+            assert files_in(export(path, name, *options)) == files_in(export(path, f"fresh {name}", *options))
+
+
+@pytest.mark.parametrize("name", ["a day", "its borehole"])
+def test_a_part_does_not_replace_the_whole(tmp_path, name):
+    path = season(tmp_path / "drone" / "archive.sqlite")
+    before = files_in(export(path, "out"))
+    with pytest.raises(UserError, match="leave out"):
+        export(path, "out", *SELECTIONS[name])
+    assert files_in(tmp_path / "out") == before
 
 
 def test_nor_is_it_refused_for_reports_that_have_a_new_number_and_no_date(tmp_path):

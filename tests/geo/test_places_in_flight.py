@@ -45,7 +45,8 @@ def test_a_flight_that_falls_short_leaves_a_mission_that_mends_it(tmp_path: Path
     mission = mavwp.MAVWPLoader()
     mission.load(str(drone / "next.waypoints"))
     listed = [(float(row["latitude"]), float(row["longitude"])) for row in rows_of(drone / "next.csv")]
-    assert [(one.x, one.y) for one in mission.wpoints[3:-2]] == listed
+    _, _, first, _speed, *others, _, _ = mission.wpoints
+    assert [(one.x, one.y) for one in (first, *others)] == listed
     assert mission.wpoints[-1].command == mavutil.mavlink.MAV_CMD_NAV_RETURN_TO_LAUNCH
     assert path_of(drone / "next.plan") == path_of(drone / "next.waypoints")
 

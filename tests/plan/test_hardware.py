@@ -181,7 +181,8 @@ def test_pymavlink_loads_each_mission_and_it_is_as_long_as_was_said(made) -> Non
     for flight in told["flights"]:
         mission = mavwp.MAVWPLoader()
         mission.load(str(out / f"{flight['name']}.waypoints"))
-        _, take_off, speed, *waypoints, back = mission.wpoints
+        _, take_off, above, speed, *waypoints, back = mission.wpoints
+        waypoints.insert(0, above)
         assert (take_off.command, back.command) == (
             MAVLINK.MAV_CMD_NAV_TAKEOFF,
             MAVLINK.MAV_CMD_NAV_RETURN_TO_LAUNCH,

@@ -1,14 +1,17 @@
 """A month of readings takes minutes to fetch from each mote, which no drone can do in passing."""
 
 import math
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
 from pymavlink import mavutil, mavwp
 
 from frostline.formats.origin import Origin
+from frostline.formats.survey import DIRECT
 from frostline.plan.flights import Drone, Flights
 from frostline.plan.proposal import Options, read_proposal
+from frostline.plan.sampling import Logger, Sampling
 from frostline.plan.visits import longest_visit_s
 from frostline.routes.missions import write_mission
 from tests.support.plan.made_up_terrain import ridge, write_model
@@ -70,3 +73,27 @@ def test_it_stops_on_both_sides_of_a_ridge(tmp_path: Path) -> None:
     assert len(stops()) == 1
     west_m, *_, east_m = stops(terrain=write_model(tmp_path / "dem.tif", HERE, ridge(105, 30, 45), 900))
     assert west_m < 105 < east_m
+
+
+def stops_s_of(proposal) -> float:
+    return sum(stop.hover_s for sortie in Flights(proposal, Drone()).all[-1].sorties for stop in sortie.stops)
+
+
+def test_radios_that_sleep_are_given_the_time_of_half_the_speed(tmp_path: Path) -> None:
+    """Through a co-processor a visit moved 8,500 bytes a second, and 17,000 on a radio that is always on."""
+    asleep = boreholes(tmp_path, 20)
+    awake = replace(asleep, scenario=replace(asleep.scenario, link_layer=DIRECT))
+    assert stops_s_of(asleep) > 1.95 * stops_s_of(awake)
+
+
+@pytest.mark.parametrize("busy", [0, 5, 11, None])
+def test_a_busy_mote_is_given_time_for_all_its_readings(tmp_path: Path, busy: int | None) -> None:
+    """It takes all of the survey's readings, and may have been cut off. With None, it may be any mote."""
+    proposal = boreholes(tmp_path, 280)
+    sampling = Sampling(72, 64, 72, loggers=(Logger(busy, 6, 300),))
+    proposal = replace(proposal, options=proposal.options._replace(every=lambda _: sampling))
+    [sortie] = Flights(proposal, Drone()).all[-1].sorties
+    for mote in range(12) if busy is None else [busy]:
+        place_m = proposal.site.basin.positions_m[mote]
+        near_s = sum(stop.hover_s for stop in sortie.stops if math.dist(stop.place_m, place_m) < 250)
+        assert near_s > 72 * 890 * (64 + 24) / 8_500

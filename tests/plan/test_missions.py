@@ -74,7 +74,10 @@ def mission(request, tmp_path: Path) -> Mission:
 def test_both_autopilots_take_each_item_of_a_plan_and_it_returns_to_launch(mission, tmp_path: Path) -> None:
     write_mission(path := tmp_path / "one.plan", mission, HERE)
     plan = json.loads(path.read_text(), parse_constant=pytest.fail)
-    take_off, speed, *waypoints, back = items = plan["mission"]["items"]
+    take_off, above, speed, *waypoints, back = items = plan["mission"]["items"]
+    # Older ArduCopters forget a speed that is set before the first waypoint.
+    assert above["command"] == MAV.MAV_CMD_NAV_WAYPOINT and above["params"][4:6] == take_off["params"][4:6]
+    waypoints.append(above)
     assert (plan["fileType"], plan["version"], plan["mission"]["version"]) == ("Plan", 1, 2)
     assert all(one["frame"] in BOTH_TAKE[one["command"]] and len(one["params"]) == 7 for one in items)
     assert (take_off["command"], back["command"]) == (

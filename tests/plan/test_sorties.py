@@ -38,7 +38,8 @@ def test_each_sortie_fits_and_together_they_meet_every_mote(tongue: Proposal, tm
         write_mission(path := tmp_path / f"{name}.waypoints", sortie, origin)
         mission = mavwp.MAVWPLoader()
         mission.load(str(path))
-        _, take_off, *steps, land, back = mission.wpoints
+        _, take_off, above, *steps, land, back = mission.wpoints
+        assert (above.x, above.y, above.z) == (take_off.x, take_off.y, take_off.z)
         assert back.command == mavutil.mavlink.MAV_CMD_NAV_RETURN_TO_LAUNCH
         assert (take_off.y, take_off.x) == (land.y, land.x) == origin.locate(*take_off_m)
         time_s, at, speeds_m_s = take_off.z / 2.5 + take_off.z / 1.5, take_off, []

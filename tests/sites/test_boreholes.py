@@ -325,6 +325,9 @@ def test_a_survey_that_began_without_a_site_file_keeps_its_calls_and_gains_a_joi
     assert "UNREAD" not in camp.export()
     assert (camp.out / "boreholes/mote-0.csv").read_text().endswith(f"{iso(0)},1.0,2.0\n")
     camp.site.write_text(camp.site.read_text().replace("[0, 1]", "[0, 2]", 1))
+    with pytest.raises(UserError, match="would drop values"):
+        camp.export()
+    camp.out = tmp_path / "another"
     assert "UNREAD: 1 readings of mote 0" in camp.export()
 
 

@@ -127,6 +127,9 @@ def test_an_export_removes_its_own_stale_files_and_no_others(camp, exported):
     own = own.rename(own.with_name("notes.csv"))
     assert "removed 5 of an earlier export's files" in camp.export()
     camp.site.write_text(ONE.replace("Ridge", "Empty"))
+    with pytest.raises(UserError, match=r"would drop values .*Valley\.csv"):
+        camp.export()
+    (exported / "raw/Valley.csv").unlink()
     camp.export()
     assert list(exported.glob("*/*")) == [own]
 

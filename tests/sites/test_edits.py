@@ -12,7 +12,7 @@ from frostline.drone.archive import open_archive
 from frostline.errors import UserError
 from frostline.sites.versions import COPIES, keep_versions, site_at
 from tests.support.commands import frostline, told_in_json
-from tests.support.sites.camp import ONE, Camp, table
+from tests.support.sites.camp import ONE, Camp, iso, table
 
 pytestmark = pytest.mark.slow
 
@@ -266,3 +266,34 @@ def test_a_later_row_from_an_outdated_site_file_is_not_overruled_by_its_revision
     camp.site.write_text(revised)
     camp.fly(81)
     assert surface(camp) == {}
+
+
+@pytest.mark.parametrize("how", ["another site file", "one borehole"])
+def test_an_export_does_not_delete_rows_that_it_leaves_out(camp, how):
+    both = ONE + ONE.replace("Ridge", "New")
+    camp.site.write_text(both if how == "one borehole" else ONE)
+    (board := camp.folder / "board.toml").write_text(both)
+    for name, value in ("Ridge", 1), ("New", 2):
+        camp.submit(0, table("0", {0: value}), "--site", board, "--for", name, site=False)
+    camp.fly()
+    camp.export("--site", board)
+    with pytest.raises(UserError, match=r"would drop values .*raw/New\.csv"):
+        camp.export(*["--borehole", "Ridge"] * (how == "one borehole"))
+    assert len(camp.rows("raw/New.csv")) == 1
+
+
+def test_the_advice_for_the_rows_of_a_dead_mote_lets_its_successor_take_them(camp):
+    def swap_at(hour):
+        successor = f"[[borehole.deployment]]\nmote = 1\ndepths_m = [0, 0.5, 2]\nfrom = {iso(hour)}\n"
+        camp.site.write_text(f"{ONE}until = {iso(hour)}\n{successor}")
+
+    swap_at(20)
+    give(camp, dict.fromkeys(range(10), 1))
+    whole = table("0", rows := dict.fromkeys(range(24), 1))
+    assert "If mote 0 died before it took them all, move its `until`" in camp.submit(1, whole).stderr
+    camp.fly(dead=[0])
+    assert "move its `until`" in frostline("status", camp.folder).stdout
+    swap_at(10)
+    camp.submit(1, whole, "--again")
+    camp.fly(26, dead=[0])
+    assert surface(camp) == rows

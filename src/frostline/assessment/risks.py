@@ -15,6 +15,7 @@ from frostline.drone.coverage import name_spans
 from frostline.formats.dates import minute_of
 from frostline.office.alarms import name_motes
 from frostline.sites.gaps import Gap, may_lack_more
+from frostline.sites.stations import BACKDATE
 
 _LOSSES_MAX = 4  # that are told, of the times at which motes fell silent
 MADE_GOOD = (
@@ -256,7 +257,10 @@ def _of_the_site(view: View) -> Iterator[Risk]:
         yield Risk("site_no_data", f"No data from {counted(len(empty), 'logger')}", [why])
     gapped = {name: one for name, one in view.stations.items() if one.lacking and not one.is_empty}
     if gaps := {name: one.counted_gaps for name, one in gapped.items()}:
-        yield Risk("site_gaps", _name_lacking(gaps), list(_advice_on(gaps)))
+        advice = list(_advice_on(gaps))
+        if replaced := [name for name, one in gapped.items() if one.lacks_rows_of_a_former_mote]:
+            advice.append(f"If the former mote of {some_of(replaced)} is dead, first {BACKDATE}.")
+        yield Risk("site_gaps", _name_lacking(gaps), advice)
     if view.site and (unread := view.site.unread):
         readings = counted(sum(one.readings for one in unread), "reading")
         yield Risk("site_unread", f"{readings} in no series", [f"{unread[0]}."])

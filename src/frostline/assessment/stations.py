@@ -65,6 +65,13 @@ class StationStatus(NamedTuple):
         return not (self.lacking or self.has_stopped or self.is_empty)
 
     @property
+    def lacks_rows_of_a_former_mote(self) -> bool:
+        """Whether a gap is of a mote that has since left the station, and so may take no file."""
+        last_s = max(one.until_s for one in self.station.deployments)
+        present = {one.mote for one in self.station.deployments if one.until_s == last_s}
+        return any(gap.records and gap.mote not in present for gap in self.counted_gaps)
+
+    @property
     def counted_gaps(self) -> list[Gap]:
         """The gaps that every view counts as lacking records. If the logger has stopped, its last gap counts
         too.

@@ -19,6 +19,7 @@ from frostline.exports.earlier import (
     Made,
     Note,
     digest_of,
+    readings_in,
     require_no_loss,
     stamp_of,
     values_in,
@@ -41,11 +42,12 @@ _OPENINGS = {
     ".csv": rb"# indexing_variable=depth\n# site_id=",
     ".nc": rb"CDF.*frostline export",
 }
+_RAW = "site/raw/*.csv"
 # Every value of an export's other series is in one of these too.
 _SERIES = {
     "boreholes/mote-*.csv": _OPENINGS[".csv"],
     "flags.csv": _OPENINGS["flags.csv"],
-    "site/raw/*.csv": rb"time,mote,",
+    _RAW: rb"time,mote,",
 }
 TEMPERATURES = "temperatures.parquet"
 _PARQUET = "readings.parquet", "hours.parquet", "health.parquet", TEMPERATURES
@@ -77,6 +79,7 @@ class Drafts:
         self._draft_of, self._archive, self._motes = draft_of, archive, chosen.among(archive.sources())
         self._options = digest_of(version("frostline"), _LAYOUT, metadata, chosen, archive.flash_bytes())
         self._is_of_all_times, self._is_of_everything = chosen[:2] == EVERYTHING[:2], chosen == EVERYTHING
+        self._selection = digest_of(chosen)
         self._has_only_grown = self.earlier.lineage == archive.lineage(self.earlier.flights)
         self._has_only_grown &= archive.has_office_extent(self.earlier.office)
         self._require_no_loss()
@@ -159,7 +162,17 @@ class Drafts:
         with writing(note := self.folder / NOTE):
             self.draft_unchecked(note).write_bytes(
                 msgspec.json.encode(
-                    Note(len(flights), lineage, files, (), self.head_s, past, self._is_of_everything, office)
+                    Note(
+                        len(flights),
+                        lineage,
+                        files,
+                        (),
+                        self.head_s,
+                        past,
+                        self._is_of_everything,
+                        office,
+                        self._selection,
+                    )
                 )
             )
         self._drop_if_alike(note)
@@ -171,12 +184,16 @@ class Drafts:
             if _is_an_exports(path) and not (self._has_only_grown and path.name in earlier.files):
                 require_no_loss(archive, path)
 
-    def require_no_lost_values(self) -> None:
-        """Raise `UserError` if this export would drop values that an earlier export's series have.
+    def require_no_lost_values(self, leaves_records_out: bool = False) -> None:
+        """Raise `UserError` if this export would drop readings or values that an earlier export has.
 
         Call it once all is drafted. The series must be checked themselves, since an export of a selection may
-        have values there that its readings.csv lacks.
+        have values there that its readings.csv lacks. An export `leaves_records_out` if its site file cannot
+        read them all, or only some boreholes are chosen.
         """
+        self._require_no_narrower()
+        if leaves_records_out:
+            self._require_the_raw_values()
         if self._has_only_grown or (self.earlier.is_of_everything and "readings.csv" in self.earlier.files):
             return
         for pattern, opening in _SERIES.items():
@@ -187,6 +204,33 @@ class Drafts:
                         f" only copy if {self._archive.path} was damaged or restored;"
                         " keep that export, and choose another --out"
                     )
+
+    def _require_no_narrower(self) -> None:
+        if self._is_of_everything or self._selection == self.earlier.selection:
+            return
+        path = self.folder / "readings.csv"
+        if _is_an_exports(path) and (lost := readings_in(path) - readings_in(self.places[path])):
+            raise UserError(
+                f"{path} has {len(lost):,} readings that this export's motes and times leave out; choose"
+                " another --out, or remove that export"
+            )
+
+    def _require_the_raw_values(self) -> None:
+        raw = self.folder / "site" / "raw"
+        for path in sorted(raw.glob("*.csv")):
+            draft = self.places.get(path)
+            if not begins_as(path, _SERIES[_RAW]) or (draft and filecmp.cmp(path, draft, shallow=False)):
+                continue
+            lost = values_in(path) - values_in(draft)
+            for other, place in self.places.items():  # its borehole may have been renamed
+                if lost and other.parent == raw and not other.exists():
+                    lost -= values_in(place)
+            if lost:
+                raise UserError(
+                    f"this export would drop values of {min(lost)[0]} from {path}, since its site file or its"
+                    " choice of boreholes leaves them out; give --site the file that made them, or choose"
+                    " another --out"
+                )
 
     def _lost_with(self, path: Path) -> set[tuple[str, float]]:
         """The values of the earlier export's file at `path` that neither the new file nor the archive has."""

@@ -64,6 +64,7 @@ class Note(NamedTuple):
     past: str = ""  # a digest of all that heads rest on
     is_of_everything: bool = False  # then its readings.csv lists all that its series rest on
     office: tuple[int, ...] = ()  # how far the office's readings went
+    selection: str = ""  # a digest of the motes and times that it was limited to
 
     @classmethod
     def of(cls, folder: Path) -> "Note":
@@ -112,6 +113,12 @@ def require_no_loss(archive: Archive, path: Path) -> None:
             f"{archive.path} lacks {lost:,} {what} that {path} has,"
             " as if it was damaged, restored or of another survey; keep that export, and choose another --out"
         )
+
+
+def readings_in(path: Path) -> set[str]:
+    """The ids in a readings.csv."""
+    with path.open(encoding="utf-8", errors="replace") as file:
+        return {line.partition(",")[0] for line in islice(file, 1, None) if "," in line}
 
 
 def values_in(path: Path | None) -> set[tuple[str, float]]:

@@ -53,14 +53,15 @@ def write_exports(
     folder: Path,
     netcdf: bool = False,
     say: Callable[[str], None] = lambda _: None,
-    also: Callable[[Callable[[Path], Path]], None] = lambda _: None,
+    also: Callable[[Callable[[Path], Path]], bool | None] = lambda _: None,
     chosen: Selection = EVERYTHING,
     parquet: bool = False,
     remove_also: Callable[[], None] = lambda: None,
 ) -> Exported:
     """Write an export to `folder`, and return its counts.
 
-    `also` adds further files. It is given the function that says where to draft each.
+    `also` adds further files. It is given the function that says where to draft each, and returns
+    whether it has left any of the archive's records out.
 
     Nothing is removed or replaced until every file is drafted, and the earlier export is known to have no
     data that would be lost.
@@ -100,8 +101,7 @@ def write_exports(
             if parquet and (table := files.places.get(folder / f"{name}.csv")):
                 say(f"writing {name}.parquet")
                 files.renew(f"{name}.parquet", made_of, partial(convert, table))
-        also(files.draft_unchecked)
-        files.require_no_lost_values()
+        files.require_no_lost_values(bool(also(files.draft_unchecked)))
         hours = [one for one in archive.every_hour() if chosen.has_hour(one.hour)]
         exported = Exported(
             readings=counts["readings"],

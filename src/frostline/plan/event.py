@@ -33,6 +33,7 @@ from frostline.sim.simulator import Simulator
 
 _BEGINS_S = 2 * HOUR_S  # so that the mesh has settled into its usual rounds
 _FAILS_LATER_S = 30, 7 * 60 + 30, 17 * 60 + 30  # than the event's hours, in each trial
+_PARTS_APART_S = 0.1  # a sensor waits for the reply to each reading of a long record
 _FLIGHT_AFTER_S = HOUR_S  # by when the survivors have stored all that the dead had sent
 
 
@@ -150,14 +151,15 @@ def _with_event(
 
     def logged(mote: int, one: Logger, from_s: float, until_s: float, kind: type[Offer]) -> Iterator[Offer]:
         for step in range(math.ceil((until_s - from_s) / one.every_s)):
-            for _ in range(one.readings):
-                payload = rng.randbytes(calm.record_bytes).ljust(PAYLOAD_BYTES, b"\0")
-                yield kind(from_s + step * one.every_s, mote, payload)
+            for part in range(one.readings):
+                if (at_s := from_s + step * one.every_s + part * _PARTS_APART_S) < until_s:
+                    yield kind(at_s, mote, rng.randbytes(calm.record_bytes).ljust(PAYLOAD_BYTES, b"\0"))
 
     offers: list[Offer] = []
     if loggers := sampling.loggers_on(nearest) if sampling else {}:
         for mote, its in sorted(loggers.items()):
-            offers += (offer for one in its for offer in logged(mote, one, 0, usual_until_s(mote), Offer))
+            for one in its:  # out of step with each other, as in the plan's other runs
+                offers += logged(mote, one, rng.uniform(0, one.every_s), usual_until_s(mote), Offer)
     else:  # only the rate is known, so each mote has one sensor whose record is one reading
         loggers = {mote: [Logger(mote, 1, math.inf)] for mote in fast}
         for hour in range(math.ceil(flight_s / HOUR_S)):

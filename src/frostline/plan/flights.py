@@ -24,7 +24,7 @@ from frostline.plan.diffraction import terrain_loss_db
 from frostline.plan.hovering import TooFar, in_sorties, places_over
 from frostline.plan.proposal import Proposal
 from frostline.plan.radio import shortened_by
-from frostline.plan.visits import Hover, has_long_visits, longest_visit_s
+from frostline.plan.visits import BusyMotes, Hover, has_long_visits, longest_visit_s
 from frostline.routes.clearance import is_ground_known
 from frostline.routes.missions import HEIGHT_M, SPEED_M_S, Mission, Stop
 from frostline.routes.paths import length_of, longest_passes_m, met_along, stretch, sweep
@@ -127,6 +127,7 @@ class Flights:
             bounds_m = bounds_around([*positions_m, *self.take_offs_m], range_m)
             self._terrain = load_terrain(given.path, given.origin, bounds_m, in_metres=True)
         survey = proposal.scenario.survey(DEFAULT_PROTOCOL, b"")
+        self._busy = BusyMotes(survey, proposal.sampling)
         lane_m, home_m = self._reach_m, self.take_offs_m[0]
         for _ in range(1 + _NARROWINGS):
             lane_m *= _LANE_SHARE
@@ -213,7 +214,7 @@ class Flights:
         if sorties := self._passing(motes, lane_m, survey):
             wait_s = max(self._longest_lull_s(sortie, dead) for sortie in sorties)
             ways.append(flight(sorties, self._reached(sorties), wait_s))
-        if not sorties or has_long_visits(survey):
+        if not sorties or has_long_visits(survey, max(self._busy.extras_s(motes), default=0)):
             try:
                 sorties, reached = self._hovering(motes, survey, dead)
                 ways.append(flight(sorties, reached, max(map(_before_the_last_stop_s, sorties))))
@@ -240,6 +241,7 @@ class Flights:
         for place_m in places_over(motes, self._positions_m, self.take_offs_m[0], self._heard_at):
             new = {*self._within(place_m, self._reach_m)} - met
             hover_s = _calls_s(survey) + hover.stop_s(len(new), max(len(met) - dead, 0))
+            hover_s += sum(self._busy.extras_s(new))
             stops.append(Stop(place_m, math.ceil(hover_s)))
             met |= self._heard_at(place_m)
 
@@ -278,7 +280,7 @@ class Flights:
         sleep must be called first, and a mote may come into reach just after a call has begun.
         """
         path_m = self._sweep(motes, lane_m)
-        visit_s = longest_visit_s(survey)
+        visit_s = longest_visit_s(survey) + max(self._busy.extras_s(motes), default=0)
         in_reach_m = _IN_REACH_SHARE * self._reach_m
         met_m = np.sort(list(met_along(path_m, self._positions_m, self._reach_m).values()))
         # Any run of motes must be visited between the first one's coming into reach and the last one's going.

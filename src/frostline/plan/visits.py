@@ -1,19 +1,29 @@
 """How long the drone needs over its motes. journal/waits-in-a-visit.md has the measurements."""
 
+from collections.abc import Collection
+from heapq import nlargest
+
 from frostline.drone.pages import AGREEING_MIN
-from frostline.formats.survey import Survey
+from frostline.formats.survey import DIRECT, Survey
 from frostline.mote.sizes import room_of, shape_of
 from frostline.mote.store.readings import READING_FOOTPRINT
 from frostline.mote.thin_bound import PART_BYTES_MAX, choose_with_slack
+from frostline.plan.sampling import Sampling
 
 # With a tenth of all frames lost, and each frame's back-off and each wait for a lost one.
 _OPENING_S = 0.5
 _BYTES_PER_S = 12_000
 _LONG_BYTES_PER_S = 17_000  # in a long visit, where nearly every reply is a full one
 _LONG_VISIT_S = 10
+# A sleeping radio needs a train of wake-up frames for each request, and each loss costs a whole wait.
+_ASLEEP_SHARE = 0.5  # of those speeds
 
 _BESIDE_A_PAYLOAD_BYTES = 24  # on the air: the rest of a reading, and its entry in the mote's index
 _INDEX_SHARE = 0.025  # of a mote's shares: the bytes with which it lists them
+
+
+def _share_of_speed(survey: Survey) -> float:
+    return 1 if survey.link_layer == DIRECT else _ASLEEP_SHARE
 
 
 def own_bytes_an_hour(survey: Survey) -> float:
@@ -27,11 +37,31 @@ def longest_visit_s(survey: Survey) -> float:
     It then fetches the mote's shares of that window, and an average mote's own readings.
     """
     hour_bytes = room_of(survey.config_of(0)).hour_bytes + own_bytes_an_hour(survey)
-    return _OPENING_S + survey.window_hours * hour_bytes / _BYTES_PER_S
+    return _OPENING_S + survey.window_hours * hour_bytes / (_BYTES_PER_S * _share_of_speed(survey))
 
 
-def has_long_visits(survey: Survey) -> bool:
-    return longest_visit_s(survey) > _LONG_VISIT_S
+def has_long_visits(survey: Survey, extra_s: float = 0) -> bool:
+    return longest_visit_s(survey) + extra_s > _LONG_VISIT_S
+
+
+class BusyMotes:
+    """The time that visits take beyond an average mote's, where motes log more than the average."""
+
+    def __init__(self, survey: Survey, sampling: Sampling | None) -> None:
+        loggers = sampling.loggers_on(range(survey.deployed)) if sampling else {}
+        reading_s = (survey.record_bytes + _BESIDE_A_PAYLOAD_BYTES) / (_BYTES_PER_S * _share_of_speed(survey))
+        mean = survey.readings_per_hour / survey.deployed
+        self._extras_s = {
+            mote: max(sum(one.per_hour for one in its) - mean, 0) * survey.window_hours * reading_s
+            for mote, its in loggers.items()
+        }
+        self._are_placed = all(one.mote is not None for its in loggers.values() for one in its)
+
+    def extras_s(self, motes: Collection[int]) -> list[float]:
+        """The extra seconds for these motes. If the loggers have no places, these count as the busiest."""
+        if self._are_placed:
+            return [self._extras_s.get(mote, 0) for mote in motes]
+        return nlargest(len(motes), self._extras_s.values())
 
 
 class Hover:
@@ -44,6 +74,7 @@ class Hover:
     def __init__(self, survey: Survey) -> None:
         config = survey.config_of(0)
         byte_s = survey.window_hours / (_LONG_BYTES_PER_S if has_long_visits(survey) else _BYTES_PER_S)
+        byte_s /= _share_of_speed(survey)
         self._survey = survey
         self._share_s = room_of(config).hour_bytes * byte_s
         own_bytes = (survey.record_bytes + _BESIDE_A_PAYLOAD_BYTES) * survey.readings_per_hour

@@ -159,8 +159,9 @@ def mission_text(suffix: str, mission: Mission, origin: Origin) -> str:
     items, now_m_s = [take_off], None
     speeds_m_s = mission.speeds_m_s.tolist() or [mission.speed_m_s]
     holds_s = mission.holds_s.tolist()
-    for place, hold_s, speed_m_s in zip(places, holds_s, [speeds_m_s[0], *speeds_m_s], strict=False):
-        if speed_m_s != now_m_s:
+    # The first waypoint is straight above the take-off. Older ArduCopters forget a speed set before it.
+    for place, hold_s, speed_m_s in zip(places, holds_s, [None, *speeds_m_s], strict=False):
+        if speed_m_s and speed_m_s != now_m_s:
             now_m_s, change = speed_m_s, (_GROUND_SPEED, speed_m_s, _SAME_THROTTLE, 0)
             items.append(Item(Command.DO_CHANGE_SPEED, Frame.MISSION, change))
         items.append(Item(Command.NAV_WAYPOINT, frame, (hold_s, 0, 0, 0), *place))

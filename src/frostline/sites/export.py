@@ -46,6 +46,7 @@ class SiteExport:
         self._only, self._times, self._parquet = set(only), times, parquet
         self.lines: list[str] = []  # for the user, once it is written
         self._site, self._folder = site, out / "site"
+        self._unread: list[str] = []
         self._written: list[str] = []
         self._earlier: set[str] = set()
         self._for_data_centres: dict[str, _Writer] = {}
@@ -57,7 +58,8 @@ class SiteExport:
             self._for_data_centres["gtnp/{}.csv"] = csv_series.write_gtnp
             self._for_data_centres["gtnp/{}.metadata.txt"] = csv_series.write_gtnp_metadata
 
-    def write(self, holdings: Callable[[], Holdings], draft_of: _DraftOf, say: Callable[[str], None]) -> None:
+    def write(self, holdings: Callable[[], Holdings], draft_of: _DraftOf, say: Callable[[str], None]) -> bool:
+        """Draft the files, and return whether they may leave out records of the chosen motes and times."""
         listed = self._folder / _LIST
         if self._site:
             require_replaceable(listed, _LIST_TITLE.encode())
@@ -75,6 +77,7 @@ class SiteExport:
                 f"{self._folder} was made with a site file, and without that it is the only copy that can be"
                 " read; give --site, or choose another --out"
             )
+        return bool(self._only or self._unread)
 
     def _write_site(
         self, site: Site, holdings: Holdings, draft_of: _DraftOf, say: Callable[[str], None]
@@ -117,7 +120,8 @@ class SiteExport:
         ):
             _write_table(draft(name), header, (row for one in chosen for row in rows_of(one)))
         self.lines.append(f"{self._folder}: {name_stations(chosen)}, listed in stations.csv, with gaps.csv")
-        self.lines += [*tables.remarks_on(stations, lacks_more), *map(str, unread_in(site, holdings))]
+        self._unread = list(map(str, unread_in(site, holdings)))
+        self.lines += [*tables.remarks_on(stations, lacks_more), *self._unread]
         if self._for_data_centres and (lacking := site.lacking_for_data_centres()):
             self.lines.append(f"a data centre will want what the site file lacks: {', '.join(lacking)}")
 

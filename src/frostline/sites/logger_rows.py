@@ -32,7 +32,7 @@ from frostline.inputs.loggers.profiles import (
 from frostline.inputs.loggers.table import lines_in
 from frostline.inputs.loggers.taken import Taken, word_for
 from frostline.sites import records, serials
-from frostline.sites.stations import Channel, Deployment, Site
+from frostline.sites.stations import BACKDATE, Channel, Deployment, Site
 
 _ROWS_AT_ONCE = 512
 _NOISE = 1e-12  # as a part of its column's median value
@@ -194,10 +194,16 @@ class SiteLogger:
         return names
 
     def _name_left_out(self, path: Path, times: Sequence[datetime]) -> str:
+        own = self._deployments[0]
+        earlier = [
+            one for one in self._station.deployments if one.mote != own.mote and one.from_s < own.from_s
+        ]
+        served = [one.mote for one in earlier if any(one.covers(time.timestamp()) for time in times)]
+        advice = f". If mote {served[-1]} died before it took them all, {BACKDATE}" if served else ""
         return (
             f"{path}: {len(times):,} rows between {minute_of(min(times))} and {minute_of(max(times))} UTC are"
             f" left out, since the site file does not have {self._station.name} on mote"
-            f" {self._deployments[0].mote} then"
+            f" {own.mote} then{advice}"
         )
 
     def _values(self, path: Path, one: Deployment, read_as: Callable[[Told], Values]) -> Values:

@@ -28,6 +28,8 @@ from frostline.sites import records
 Channel = Any  # a borehole's depth in metres, or the name of another sensor's field
 DEPTH_DECIMALS = 4
 UNNAMED = 0  # the revision of rows that went in without a site file, or with 0.5.0 or earlier
+# A mote takes only the rows of its own deployment, so this is how a dead mote's rows get to its successor.
+BACKDATE = "move its `until` and the next deployment's `from` back to the first row that is lacking"
 INTERVAL_UNITS_S = {"d": 24 * int(HOUR_S), "h": int(HOUR_S), "min": 60, "s": 1}
 
 
