@@ -11,7 +11,7 @@ A mote already counts the new readings since each segment of its flash was opene
 
 Two other designs were not built. A balance that every page must ask would also slow the mesh after failed rounds at loads under k. Lowering the guard's threshold from twice k to k would do nothing, since these rounds left no reading behind.
 
-Two mistakes were made on the way. At first only fresh readings had the ration, so young ones that a flight had fetched never sealed. And sources at first refused readings after any rationed round, which a single upload caused.
+Three mistakes were made on the way. At first only fresh readings had the ration, so young ones that a flight had fetched never sealed. And sources at first refused readings after any rationed round, which a single upload caused. Last, an upload's source took the reserve for room to spare, and its old rows kept a cut-off mote's backlog from sealing.
 
 ## The cost
 What is offered beyond k now waits, or is refused, once the spare room has gone. Before, it sealed at the expense of later readings. The backlog seals only as room comes free, or is fetched by a flight. If sources were refusing when the overload ends, they may refuse a few readings in the next hour.

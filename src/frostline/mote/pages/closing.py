@@ -325,8 +325,8 @@ class Closing:
         room, spare, each = store.room, store.spare_bytes(), usual_weight(mote.config.record_bytes)
         usual = -(-room.readings_per_hour * (mote.pace.elapsed_s or mote.period_s) // HOUR_S)
         timely = [one for one in cargo if age_minutes(one) <= _TIMELY_MINUTES]
-        for_timely = max(usual, room.readings_in(spare - room.reserve_bytes() // 2)) * each
-        for_any = room.readings_in(spare - room.reserve_bytes()) * each
+        for_timely = room.readings_in(spare - room.reserve_bytes() // 2) * each
+        for_any = max(usual, room.readings_in(spare - room.reserve_bytes())) * each
         return first_within(cargo, max(min(for_timely, weight_of(timely)), for_any))
 
     def _filled(self, cargo: list[bytes]) -> list[int]:

@@ -293,7 +293,10 @@ class Stakes:
         Old readings are sent to be sealed only while the flash has room for their shares.
         """
         source, state, can_seal = self._mote.source, self._mote.state, bool(forecast.can_seal)
-        has_room = not forecast.can_seal or state.store.can_take_backlog(state.now_s)
+        store = state.store
+        has_room = not forecast.can_seal or store.can_take_backlog(state.now_s)
+        if can_seal and has_room and store.ages.is_over_k():  # so the reserve is not to spare (closing.py)
+            has_room = store.spare_bytes() > store.room.reserve_bytes() + store.room.batch_bytes
         if not forecast.can_seal:
             source.expect_company(forecast.reach)
         try:
