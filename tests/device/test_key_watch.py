@@ -30,14 +30,17 @@ def test_one_neighbour_without_the_key_is_no_trouble_while_another_has_it(board,
     assert says_wrong_key(board) and caplog.text.count("wrong key") == 1
 
 
-@pytest.mark.parametrize("company", [0, 2, 3], ids=["its rounds seal", "under a quorum", "a quorum"])
+@pytest.mark.parametrize(
+    "company", [None, 0, 2, 3], ids=["its rounds seal", "all are added", "under a quorum", "a quorum"]
+)
 def test_motes_that_share_an_old_key_and_are_too_few_say_so(board, company):
     hear(board, FRIEND, board.mote.config.mesh_key)
-    board.mote.source.expect_company(company)
+    board.mote.source.expect_company(company or 0)
+    board.mote.source.choose(company is None, 1.0)
     hear(board, STRANGER, bytes(16))
     assert not says_wrong_key(board)
     hear(board, STRANGER + 1, bytes(16))
-    assert says_wrong_key(board) == (company == 2)
+    assert says_wrong_key(board) == (company in (0, 2))
     hear(board, STRANGER, board.mote.config.mesh_key)
     assert not says_wrong_key(board)
 

@@ -217,7 +217,7 @@ class Daemon:
         binding.attach(self._mote.state)
         self._mote.attach_board(self._binding.answer_drone)
         self._keys = KeyWatch(
-            self._mote.radio.neighbours.table, sleeps, lambda: 0 < self._mote.source.company < config.quorum
+            self._mote.radio.neighbours.table, sleeps, lambda: 0 <= self._mote.source.company < config.quorum
         )
         self._standstill = None if sleeps else Standstill(settings.clock)
         if coprocessor:

@@ -70,7 +70,7 @@ class Source:
         self._clock = state.clock
         self._rng = rng
         self._telemetry = telemetry
-        self.company = 0  # the motes that the last round expected, if it could not seal
+        self.company = -1  # the roster's motes that the last round expected if it could not seal, or else -1
         self._has_spent_number = False  # on a reading that it refused, and may have kept
         self._has_refused = False  # since the last reading
         self._unspent = 0  # refusals. Each leaves room for an old reading, or a full source would stay so
@@ -296,7 +296,7 @@ class Source:
         those that would only be stored again. If one kind has too many, its oldest and its newest are chosen,
         so that the round can fill a page from either end.
         """
-        self.company *= not can_seal
+        self.company = -1 if can_seal else self.company
         now_s = int(self._clock.monotonic_s)
         kinds: list[list[OwnReading]] = [[], [], []]
         count = young = 0
