@@ -3,13 +3,16 @@
 import os
 import random
 import shutil
+import tarfile
 from datetime import UTC, datetime
+from pathlib import Path
 
 import pytest
 
 from frostline.device.sensor import Sensor
 from frostline.drone.archive import open_archive
 from frostline.errors import UserError
+from frostline.inputs.loggers.taken import record_for
 from frostline.sites.versions import COPIES, keep_versions, site_at
 from tests.support.commands import frostline, told_in_json
 from tests.support.sites.camp import ONE, Camp, iso, table
@@ -297,3 +300,21 @@ def test_the_advice_for_the_rows_of_a_dead_mote_lets_its_successor_take_them(cam
     camp.submit(1, whole, "--again")
     camp.fly(26, dead=[0])
     assert surface(camp) == rows
+
+
+def test_the_versions_and_the_record_that_0_6_0_wrote_go_on(camp):
+    with tarfile.open(Path(__file__).parents[1] / "upgrade/earlier/0.6.0-edits.tar.xz") as packed:
+        packed.extractall(camp.folder, filter="data")
+    record = record_for(str((camp.folder / "0").resolve()), None, None, 0)
+    record.parent.mkdir(parents=True, exist_ok=True)
+    shutil.copy(camp.folder / "taken.txt", record)
+    assert surface(camp) == {0: 10.5} and "(0 new)" in give(camp, {0: 9.5}).stdout
+    camp.restart(0)
+    give(camp, {0: 1})
+    assert "are not taken again" in give(camp, {0: 9.5}).stderr
+    camp.site.write_text(camp.site.read_text().replace("offset = 1", "offset = 2"))
+    assert "CONFLICT" not in camp.export()
+    camp.site.unlink()
+    assert (
+        surface(camp) == {0: 11.5} and len(told_in_json("site", camp.folder, "--versions")["versions"]) == 3
+    )
