@@ -18,6 +18,9 @@ from itertools import accumulate, pairwise, starmap
 from math import inf
 from typing import NamedTuple
 
+import numpy as np
+from numpy.typing import NDArray
+
 from frostline.drone.decode import Recovered
 from frostline.formats import numbers
 from frostline.formats.reading import salt_of
@@ -108,6 +111,20 @@ def numbered(reading: Recovered, fetched_by_s: float, flight: int = 0) -> Number
     return Numbered(
         numbers.number_in(salt), numbers.follows_refusal(salt), at_s, False, flight, reading.between_s
     )
+
+
+def runs_of(ids: Sequence[str]) -> NDArray[np.intp]:
+    """A label for each of these readings. Two share one if the mote took them with none lacking or refused
+    between them.
+    """
+    salts = list(map(salt_of, ids))
+    taken = np.fromiter(map(numbers.number_in, salts), np.int64)
+    order = np.argsort(taken, kind="stable")
+    begins = np.fromiter(map(numbers.follows_refusal, salts), bool)[order]
+    begins[1:] |= np.diff(taken[order]) != 1
+    runs = np.empty(len(ids), np.intp)
+    runs[order] = np.cumsum(begins)
+    return runs
 
 
 def condensed(earlier: Sequence[Numbered], new: Sequence[Numbered]) -> Sequence[Numbered] | None:

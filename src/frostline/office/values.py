@@ -190,7 +190,7 @@ class Reader:
         own = self._station_of(one)
         holdings = self._holdings(readings)
         for station in [own] if own else {one for one, _ in self._site.by_mote.get(one.mote, ())}:
-            _, series, raw, raw_flags, _ = history_of(self._site, station, holdings)
+            _, series, raw, raw_flags, *_ = history_of(self._site, station, holdings)
             if not len(raw.times_s):
                 continue
             if len(series.times_s):

@@ -15,7 +15,6 @@ from frostline.errors import UserError, writing
 from frostline.exports.metadata import iso
 from frostline.exports.selection import EVERYTHING, Selection
 from frostline.sites import csv_series, tables
-from frostline.sites.gaps import may_lack_more
 from frostline.sites.history import History, Holdings, doubts_of, history_of, unread_in
 from frostline.sites.stations import About, Site, name_stations
 
@@ -90,7 +89,6 @@ class SiteExport:
 
         stations: list[tables.Row] = []
         gaps: list[tables.Row] = []
-        lacks_more = False
         chosen = [
             one for one in site.stations.values() if not self._only or self._only & {one.name, *one.motes}
         ]
@@ -107,7 +105,6 @@ class SiteExport:
                     history = history.between(hour_0_s + self._times.from_s, hour_0_s + self._times.until_s)
                 stations.append(tables.station_row(history))
                 gaps += tables.gap_rows(history)
-                lacks_more |= may_lack_more(history.gaps)
                 for pattern, write in self._writers_of(history):
                     write(history, site.about, draft(pattern.format(station.file_name)))
                 add_to_parquet(history)
@@ -121,7 +118,7 @@ class SiteExport:
             _write_table(draft(name), header, (row for one in chosen for row in rows_of(one)))
         self.lines.append(f"{self._folder}: {name_stations(chosen)}, listed in stations.csv, with gaps.csv")
         self._unread = list(map(str, unread_in(site, holdings)))
-        self.lines += [*tables.remarks_on(stations, lacks_more), *self._unread]
+        self.lines += [*tables.remarks_on(stations), *self._unread]
         if self._for_data_centres and (lacking := site.lacking_for_data_centres()):
             self.lines.append(f"a data centre will want what the site file lacks: {', '.join(lacking)}")
 

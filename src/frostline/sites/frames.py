@@ -14,7 +14,6 @@ from pandas.tseries.frequencies import to_offset
 
 from frostline.errors import UserError, how_to_install
 from frostline.sites import tables
-from frostline.sites.gaps import may_lack_more
 from frostline.sites.history import History, Holdings, doubts_of, history_of, unread_in
 from frostline.sites.periods import whole_means
 from frostline.sites.series import Flag, has_a_slot
@@ -60,7 +59,7 @@ class SiteData:
     def series(self, name: str) -> pd.DataFrame:
         """A station's corrected values by time. A value that has any flag but `good` is NaN."""
         history = self._history(name)
-        for remark in tables.remarks_on([tables.station_row(history)], may_lack_more(history.gaps)):
+        for remark in tables.remarks_on([tables.station_row(history)]):
             self._warn(f"{remark}; see `site.gaps` and `site.flags`")
         return _frame(history, history.series.values)
 
@@ -81,8 +80,8 @@ class SiteData:
     def means(self, name: str, every: str) -> pd.DataFrame:
         """A station's mean for each period in UTC, such as "1D", "MS" or "YS".
 
-        A mean is NaN unless every measurement that was due has a good value. All stations have the same
-        periods, which count from the first day of any.
+        A mean is NaN unless the period has ended, no gap or silence touches it, and all its values are good.
+        All stations have the same periods, which count from the first day of any.
         """
         history = self._history(name)
         try:
@@ -104,7 +103,7 @@ class SiteData:
         edges_s = np.array(
             [int(time.timestamp()) for time in (*means.index, means.index[-1] + means.index.freq)]
         )
-        whole = whole_means(history.station, history.series, history.gaps, edges_s, means.to_numpy(float))
+        whole = whole_means(history, edges_s, means.to_numpy(float))
         return pd.DataFrame(whole, means.index, means.columns)
 
     def to_xarray(self, every: str | None = None) -> "xarray.Dataset":
@@ -117,8 +116,7 @@ class SiteData:
             raise UserError(f"to_xarray needs xarray; {how_to_install('analysis')}") from error
         places = self.stations[self.stations["kind"] == "borehole"]
         histories = list(map(self._history, places.index))
-        lacks_more = any(may_lack_more(one.gaps) for one in histories)
-        for remark in tables.remarks_on(map(tables.station_row, histories), lacks_more):
+        for remark in tables.remarks_on(map(tables.station_row, histories)):
             self._warn(f"{remark}; see `site.gaps` and `site.flags`")
         frames = [
             self.means(one.station.name, every) if every else _frame(one, one.series.values)

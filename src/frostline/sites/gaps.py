@@ -39,6 +39,7 @@ CAUSES = {
     "flagged": "Each record came home, but with no good value",
     "not_deployed": "The site file has no deployment for that time",
 }
+_UNCOUNTED = {"silent", "refused"}  # the logger may have been measuring faster than declared just then
 LATE = 1.5  # intervals. A step so long has skipped a slot, and a shorter one is a clock's jitter
 
 
@@ -63,7 +64,28 @@ class UncountedGap(UnplacedGap):
 
 def may_lack_more(gaps: Iterable[Gap]) -> bool:
     """Whether the sum of these gaps' records is only the least that they lack."""
-    return any(isinstance(gap, UncountedGap) or not gap.records for gap in gaps)
+    return any(
+        isinstance(gap, UncountedGap) or not gap.records or not _UNCOUNTED.isdisjoint(gap.cause.split())
+        for gap in gaps
+    )
+
+
+def part_of(gap: Gap, from_s: float, until_s: float, every_s: float, home_s: NDArray[np.int64]) -> Gap | None:
+    """The part of a gap between two times, or None if it lacks nothing there.
+
+    `every_s` is its declared interval, and `home_s` has the times of the series' records, in order.
+    """
+    if not (gap.from_s < until_s and from_s < gap.until_s):
+        return None
+    from_s, until_s = ceil(max(from_s, gap.from_s)), ceil(min(until_s, gap.until_s))
+    if (from_s, until_s) == gap[:2]:
+        return gap
+    if not isinstance(gap, UnplacedGap) and abs(gap.until_s - gap.from_s - gap.records * every_s) < every_s:
+        first, end = (min(ceil((one - gap.from_s) / every_s), gap.records) for one in (from_s, until_s))
+        return gap._replace(from_s=from_s, until_s=until_s, records=end - first) if first < end else None
+    home = 0 if gap.cause in FAULTS else int(home_s.searchsorted(until_s) - home_s.searchsorted(from_s))
+    slots = int((until_s - from_s) // every_s) - home
+    return UncountedGap(from_s, until_s, min(max(slots, 0), gap.records), *gap[3:])
 
 
 # A record of which anything came home. `first` and `last` are the places of its parts among the readings.

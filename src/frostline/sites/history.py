@@ -5,10 +5,10 @@ is the logger and the revision of the site file that it names. A *flag* says why
 """
 
 from collections import Counter
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from datetime import UTC, datetime
-from functools import reduce
+from functools import cache, partial, reduce
 from itertools import compress
 from operator import iadd
 from typing import Any, NamedTuple
@@ -35,11 +35,13 @@ from frostline.sites.gaps import (
     Gap,
     between_deployments,
     gaps_in,
+    part_of,
     with_proven_losses,
 )
 from frostline.sites.order import order_of
 from frostline.sites.raw import SEVERAL_RUNS, Raw
 from frostline.sites.series import Flag, Series, doubts_of_codes, has_a_slot, has_a_value, series_of
+from frostline.sites.silences import silences_in
 from frostline.sites.stations import UNNAMED, Deployment, Origin, Site, Station
 
 
@@ -84,26 +86,34 @@ class History(NamedTuple):
     raw: Raw
     raw_flags: NDArray[np.int8]
     gaps: list[Gap]
+    silences: Callable[[], Sequence[Gap]] = list  # as in silences.py. Only the means need them
 
     def between(self, from_s: float, until_s: float) -> "History":
-        """The part of the history between two of the sensor's times.
-
-        A gap that reaches into it is kept whole.
-        """
+        """The part of the history between two of the sensor's times. Gaps are cut to it, and counted anew."""
         times_s, channels, values, raw, flags = self.series
         rows, given = ((from_s <= one) & (one < until_s) for one in (times_s, self.raw.times_s))
+        parts = (part_of(gap, from_s, until_s, _every_s(self.station, gap), times_s) for gap in self.gaps)
         return History(
             self.station,
             Series(times_s[rows], channels, values[rows], raw[rows], flags[rows]),
             Raw._make(one[given] for one in self.raw),
             self.raw_flags[given],
-            [gap for gap in self.gaps if gap.from_s < until_s and from_s < gap.until_s],
+            [part for part in parts if part],
+            self.silences,
         )
 
     def flag_counts(self) -> dict[str, int]:
         """How many raw values each flag keeps out of the series."""
         counts = np.bincount(self.raw_flags.ravel(), minlength=len(Flag))
         return {flag.name: int(counts[flag]) for flag in Flag if flag > Flag.missing and counts[flag]}
+
+
+def _every_s(station: Station, gap: Gap) -> float:
+    """The declared interval in a gap. Between two deployments it is that of the one which ended."""
+    its_own = (one for one in station.deployments if (one.mote, one.logger) == gap[4:])
+    found = [one for one in its_own if one.from_s <= gap.from_s < one.until_s]
+    found += (one for one in station.deployments if one.until_s == gap.from_s)
+    return (found or station.deployments)[0].every_s
 
 
 class Unread(NamedTuple):
@@ -142,7 +152,7 @@ def history_of(site: Site, station: Station, holdings: Holdings) -> History:
     Every step is on columns, since a station may have a million readings.
     """
     each = [holdings.columns_of(mote) for mote in station.motes]
-    readings = Readings._make(reduce(iadd, parts, []) for parts in zip(*each, strict=True))
+    readings = _readings_of(each)
     ats_s, by_s = np.array(readings.at_s, float), taken_by_s(readings, holdings.visits)
     found = np.concatenate(list(map(holdings.layouts_of, station.motes, each)))
     layouts: dict[Origin, list[int]] = {}  # one for each name that the station has had
@@ -187,7 +197,20 @@ def history_of(site: Site, station: Station, holdings: Holdings) -> History:
     have_slots[whole] = has_a_slot(raw, flags)
     gaps = _gaps(site, station, arrivals[have_slots], readings, holdings)
     set_aside_s = np.unique(times_s[~have_slots[whole] & (deployments >= 0)])
-    return History(station, series, raw, flags, [_with_flagged(gap, set_aside_s) for gap in gaps])
+    gaps, slotted = [_with_flagged(gap, set_aside_s) for gap in gaps], arrivals[have_slots]
+    return History(station, series, raw, flags, gaps, cache(partial(_silences, station, slotted, holdings)))
+
+
+def _silences(station: Station, arrivals: NDArray[Any], holdings: Holdings) -> list[Gap]:
+    readings, found = _readings_of(map(holdings.columns_of, station.motes)), list[Gap]()
+    for place, one in enumerate(station.deployments):
+        its_own, account = arrivals[arrivals["deployment"] == place], holdings.accounts.get(one.mote)
+        found += silences_in(one, its_own, readings, account, _start_s(holdings.metadata))
+    return found
+
+
+def _readings_of(each: Iterable[Readings]) -> Readings:
+    return Readings._make(reduce(iadd, parts, []) for parts in zip(*each, strict=True))
 
 
 def doubts_of(history: History, holdings: Holdings) -> Iterator[str]:
@@ -257,6 +280,7 @@ def _gaps(
     gaps = list(between_deployments(station, due_s))
     for place, one in enumerate(station.deployments):
         account, start_s = holdings.accounts.get(one.mote), _start_s(holdings.metadata)
+        account = account and account.with_the_latest()
         causes = Causes(account, readings, holdings.flown_s, start_s)
         found = list(gaps_in(one, arrivals[arrivals["deployment"] == place], causes, due_s))
         if account and (account.holes or account.refusals):

@@ -8,6 +8,7 @@ import numpy as np
 
 from frostline.exports.metadata import iso
 from frostline.exports.netcdf import Variable, profile_variables, write_dataset
+from frostline.sites.gaps import may_lack_more
 from frostline.sites.history import History
 from frostline.sites.series import Flag
 from frostline.sites.stations import About
@@ -82,7 +83,8 @@ def _attributes(history: History, about: About) -> dict[str, object]:
             )
         ),
         "processing_level": f"{'Corrected' if corrections else 'Not corrected'}. Flags are applied.",
-        "comment": f"{len(history.gaps)} gaps lack {sum(gap.records for gap in history.gaps)} records.",
+        "comment": f"{len(history.gaps)} gaps lack {'at least ' * may_lack_more(history.gaps)}"
+        f"{sum(gap.records for gap in history.gaps)} records.",
         "standard_name_vocabulary": "CF Standard Name Table v93",
         **{f"date_{event}": now for event in ("created", "modified", "issued", "metadata_modified")},
         "product_version": f"frostline {version('frostline')}",

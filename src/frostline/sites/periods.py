@@ -1,19 +1,19 @@
 """Which periods of a series, such as days or months, are complete enough to have a mean (promise 4).
 
-A period needs a good value for each *slot*, or time at which a measurement was due. Its mote's serial numbers
-must also prove no loss in it. A *channel* is one depth or field, and a *deployment* is one logger's time on a
-mote. If a channel's interval changes within a period, the period is judged in parts, and each part counts by
-its length.
+No gap (gaps.py) or silence (silences.py) may touch a period, and every record in it needs a good value. It
+also needs a value for each *slot*, or time at which a measurement was due. A *channel* is one depth or field,
+and a *deployment* is one logger's time on a mote. If a channel's interval changes within a period, the period
+is judged in parts, and each part counts by its length.
 """
 
-from collections.abc import Sequence
 from math import inf
 
 import numpy as np
 from numpy.typing import NDArray
 
-from frostline.sites.gaps import LATE, Gap, UnplacedGap
-from frostline.sites.series import Flag, Series
+from frostline.sites.gaps import LATE
+from frostline.sites.history import History
+from frostline.sites.series import Flag, has_a_slot
 from frostline.sites.stations import Channel, Deployment, Station
 
 Times = NDArray[np.int64]
@@ -23,14 +23,13 @@ _DRIFT_MAX = 0.05  # of an interval, as of a logger that sleeps for one after ea
 _JITTER_SLOTS = 0.1  # of a period's, that jitter in the mean step may seem to take away
 
 
-def whole_means(
-    station: Station, series: Series, gaps: Sequence[Gap], edges_s: Times, plain: Floats
-) -> Floats:
+def whole_means(history: History, edges_s: Times, plain: Floats) -> Floats:
     """The means by period and channel, with NaN for each period that lacks a value.
 
     `plain` has the means of whatever values each period has.
     """
-    means = np.full(plain.shape, np.nan)
+    station, series, raw = history.station, history.series, history.raw
+    means, has_slot = np.full(plain.shape, np.nan), has_a_slot(raw, history.raw_flags)
     for column, channel in enumerate(series.channels):
         if not (is_good := series.flags[:, column] == Flag.good).any():
             continue
@@ -46,10 +45,16 @@ def whole_means(
             its = periods[parts] == period
             means[period, column] = np.average(series.values[is_good, column][its], weights=weights[its])
         means[periods[~is_whole], column] = np.nan
-        loggers = {(one.mote, one.logger) for _, _, one in serving}
-        for gap in gaps:
-            if isinstance(gap, UnplacedGap) and (gap.mote, gap.logger) in loggers:
-                means[(gap.from_s < edges_s[1:]) & (edges_s[:-1] < gap.until_s), column] = np.nan
+        for from_s, until_s, one in serving:
+            given_s = raw.times_s[has_slot & (raw.deployments == station.deployments.index(one))]
+            bad_s = np.setdiff1d(given_s[(from_s <= given_s) & (given_s < until_s)], times_s)
+            means[np.diff(bad_s.searchsorted(edges_s)) > 0, column] = np.nan
+            for gap in *history.gaps, *history.silences():
+                # A gap of no length stands for the time before the first record.
+                first_s, end_s = max(min(gap.from_s, gap.until_s - 1), from_s), min(gap.until_s, until_s)
+                if (gap.mote, gap.logger) == (one.mote, one.logger) and first_s < end_s:
+                    first = max(edges_s.searchsorted(first_s, "right") - 1, 0)
+                    means[first : edges_s.searchsorted(end_s), column] = np.nan
     return means
 
 

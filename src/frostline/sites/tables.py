@@ -9,6 +9,7 @@ from math import isfinite
 from typing import Any
 
 from frostline.exports.metadata import iso
+from frostline.sites.gaps import may_lack_more
 from frostline.sites.history import History
 from frostline.sites.stations import Correction, Deployment, Station, name_channel, name_interval
 
@@ -16,9 +17,9 @@ Row = list[Any]
 
 STATIONS = (
     "name,kind,file,longitude,latitude,elevation_m,every,"
-    "records,first,last,gaps,missing_records,flagged_values"
+    "records,first,last,gaps,missing_records,flagged_values,may_lack_more"
 )
-GAPS = "name,from,until,records,cause,mote,logger"
+GAPS = "name,from,until,records,cause,mote,logger,may_lack_more"
 DEPLOYMENTS = "name,mote,from,until,every,logger,channels"
 FIELDS = "name,field,unit,least,most"
 CORRECTIONS = (
@@ -46,12 +47,19 @@ def station_row(history: History) -> Row:
         len(history.gaps),
         sum(gap.records for gap in history.gaps),
         sum(history.flag_counts().values()),
+        may_lack_more(history.gaps),
     ]
 
 
 def gap_rows(history: History) -> Iterator[Row]:
-    for from_s, until_s, *rest in history.gaps:
-        yield [history.station.name, time_of(from_s), time_of(until_s), *rest]
+    for gap in history.gaps:
+        yield [
+            history.station.name,
+            time_of(gap.from_s),
+            time_of(gap.until_s),
+            *gap[2:],
+            may_lack_more([gap]),
+        ]
 
 
 def deployment_rows(station: Station) -> Iterator[Row]:
@@ -123,14 +131,15 @@ def name_correction(correction: Correction) -> str:
     return f"{correction.name}{name_span(correction)}{taken}: {each}"
 
 
-def remarks_on(station_rows: Iterable[Row], may_lack_more: bool) -> Iterator[str]:
+def remarks_on(station_rows: Iterable[Row]) -> Iterator[str]:
     rows = [dict(zip(STATIONS.split(","), row, strict=True)) for row in station_rows]
     if empty := [row for row in rows if not row["records"]]:
         yield f"NO DATA: {_named(empty)}"
     if unsure := [row for row in rows if row["gaps"] and not row["missing_records"]]:
         yield f"GAPS: records may be lacking in {_named(unsure)}"
+    least = "or more " * any(row["may_lack_more"] for row in rows)
     for title, key, what in (
-        ("GAPS", "missing_records", f"{'or more ' * may_lack_more}records are lacking"),
+        ("GAPS", "missing_records", f"{least}records are lacking"),
         ("FLAGGED", "flagged_values", "values are left out"),
     ):
         if some := [row for row in rows if row[key]]:

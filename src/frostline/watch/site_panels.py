@@ -18,7 +18,7 @@ from frostline.assessment.stations import StationStatus
 from frostline.assessment.view import View
 from frostline.assessment.wording import find_name
 from frostline.sites import tables
-from frostline.sites.gaps import CAUSES, may_lack_more
+from frostline.sites.gaps import CAUSES
 from frostline.sites.history import History
 from frostline.sites.stations import Station, name_channel
 from frostline.watch import figures
@@ -101,7 +101,6 @@ def _shown(history: History, field: str, window: Window) -> dict[str, Any]:
         "has_means": has_means,
         "is_zoomed": window != WHOLE,
         "gaps": _by_heading(tables.GAPS, tables.gap_rows(history)),
-        "may_lack_more": [may_lack_more([gap]) for gap in history.gaps],
         "causes": {word: meaning for word, meaning in CAUSES.items() if word in causes},
         "flags": history.flag_counts(),
         "deployments": _by_heading(tables.DEPLOYMENTS, tables.deployment_rows(station)),

@@ -33,6 +33,7 @@ from frostline.drone.archive.true_times import Flights, Period, TrueTimes, perio
 from frostline.drone.archive.visits import visits_of, with_visits
 from frostline.drone.clock_errors import ClockErrors
 from frostline.drone.decode import HourSummary, Recovered
+from frostline.drone.numbered import Numbered
 from frostline.drone.verdicts import Verdict
 from frostline.drone.visit_rows import VisitRow, with_news
 from frostline.formats.health import Battery, Vitals
@@ -205,6 +206,10 @@ class Queries(Record):
     @remembered("damage")
     def _clocks_lost_before(self) -> tuple[int, int]:
         return self.lost_before("rosters"), self.lost_before("visits")
+
+    def numbered_since_flight(self, mote: int) -> list[Numbered]:
+        """The ends of each run of numbers that gateways have brought of the time since the last flight."""
+        return []
 
     def visits_of(self, mote: int) -> list[VisitRow]:
         """What the visits to the mote have seen of its clock and its numbers, in order of their flights."""

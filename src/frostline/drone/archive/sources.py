@@ -36,6 +36,7 @@ from frostline.drone.numbered import (
     RIGHT_TO_S,
     Boot,
     Hole,
+    Numbered,
     Span,
     ToldBoot,
     boots_of,
@@ -67,6 +68,18 @@ class Account(NamedTuple):
     proved: Sequence[Span] = ()  # whole by the numbers, whatever the hours' verdicts
     unchecked: Sequence[Span] = ()  # nothing is known to be missing, but no visit has been able to check that
     shared: Sequence[Span] = ()  # of the silences: a second board had its id
+    # By the numbers that gateways have brought since the last flight, and that no visit has confirmed yet:
+    unrelayed: Sequence[Hole] = ()  # which are usually safe on the motes
+    unreported: Sequence[Refusal] = ()  # of at least one reading each
+
+    def with_the_latest(self) -> "Account":
+        """This account, with the holes and refusals that only the gateways' readings show."""
+        return self._replace(
+            holes=[*self.holes, *self.unrelayed],
+            refusals=[*self.refusals, *self.unreported],
+            unrelayed=(),
+            unreported=(),
+        )
 
     def is_whole(self, from_s: float, until_s: float) -> bool:
         doubts = *self.refusals, *self.silences, *self.holes
@@ -138,18 +151,55 @@ def accounts_of(archive: Queries) -> dict[int, Account]:
     lost_s, wrong = archive.rosters_lost_s(), archive.wrong_periods()
     forgotten = [Rival(0, lost_s, False, None)] if lost_s else []
     listed = (row.mote for row in archive.motes()) if archive.last_health() or archive.damage() else ()
-    return {
-        mote: _account_of(
-            summaries.get(mote, Summary()),
+    accounts = {}
+    for mote in sorted({*summaries, *rosters.devices.refusals, *rosters.devices.awaited, *listed}):
+        summary, told = summaries.get(mote, Summary()), _told_boots(archive, mote)
+        accounts[mote] = _account_of(
+            summary,
             rosters.devices.refusals.get(mote, ()),
             rosters.devices.awaited.get(mote),
             wrong.get(mote, ()),
             ground,
             _rivals_of(archive, mote, rosters) + forgotten,
-            _told_boots(archive, mote),
+            told,
         )
-        for mote in sorted({*summaries, *rosters.devices.refusals, *rosters.devices.awaited, *listed})
-    }
+        if later := archive.numbered_since_flight(mote):
+            has_unnumbered = bool(landings_s) and ground.numbered_s != 0 and not summary.numbered
+            accounts[mote] = _with_later(accounts[mote], summary.numbered, later, told, has_unnumbered)
+    return accounts
+
+
+def _with_later(
+    account: Account,
+    earlier: Sequence[Numbered],
+    later: Sequence[Numbered],
+    told: Sequence[ToldBoot],
+    has_unnumbered: bool,
+) -> Account:
+    """The account, with what the numbers of the readings since the last flight show.
+
+    `has_unnumbered` says that the archive may have readings from before those whose numbers it has not kept.
+    """
+    ends = {one.number for one in later}
+    proof = proof_of_all(boots_of(sorted([*earlier, *later], key=lambda one: one.number), told=told))
+    named = {one.first_number: one.readings for one in account.holes}
+    unrelayed = []
+    for hole in proof.holes:
+        first, count = hole.first_number, named.get(hole.first_number, 0)
+        if (
+            first + hole.readings in ends
+            and count < hole.readings
+            and (first - 1 in ends or not has_unnumbered)
+        ):
+            unrelayed.append(hole._replace(readings=hole.readings - count, first_number=first + count))
+    since_s = account.heard_s or -inf
+    marked = {one.between_s[1] if one.between_s else one.at_s for one in later if one.follows_refusal}
+    refusals = [
+        Refusal(*span, 1)
+        for span in proof.refusals
+        if span[1] in marked and not any(one.meets(span) and span[0] <= since_s for one in account.refusals)
+    ]
+    return account._replace(unrelayed=unrelayed, unreported=refusals)
 
 
 def _rivals_of(archive: Queries, mote: int, rosters: SurveyState) -> list[Rival]:

@@ -18,6 +18,7 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+import numpy as np
 
 from frostline.drone.archive import series
 from frostline.drone.archive.file import open_archive
@@ -30,7 +31,7 @@ from frostline.drone.archive.tables import Row, checksum
 from frostline.drone.archive.true_times import VISIT_S_MAX
 from frostline.drone.archive.updates import Archive
 from frostline.drone.decode import HourSummary
-from frostline.drone.numbered import HOLE_MAX
+from frostline.drone.numbered import HOLE_MAX, Numbered, numbered, runs_of
 from frostline.drone.verdicts import Verdict
 from frostline.errors import UserError
 from frostline.formats.numbers import NUMBERS, number_in
@@ -219,6 +220,24 @@ class WithOffice(Archive):
         assert whole
         return whole
 
+    def numbered_since_flight(self, mote: int) -> list[Numbered]:
+        if mote not in self._added()[2]:
+            return []
+        added, flights = self.added_to(mote), len(self.flights())
+        are_earlier = _are_earlier(
+            added, self._numbers_flown(mote, self.flown.summaries().get(mote)), flights
+        )
+        later = added.at([place for place, is_earlier in enumerate(are_earlier) if not is_earlier])
+        taken = np.array([number_in(salt_of(one)) for one in later.reading], np.int64)
+        order = np.argsort(taken)
+        runs = runs_of(later.reading)[order]
+        begins, ends = np.diff(runs, prepend=-1) != 0, np.diff(runs, append=-1) != 0
+        rows = later.at(order[begins | ends].tolist()).rows()
+        return [
+            numbered(one, inf, flights)._replace(is_bridged=not is_first)
+            for one, is_first in zip(rows, begins[begins | ends].tolist(), strict=True)
+        ]
+
     def _summed_anew(self, summary: Summary, readings: Readings) -> Summary:
         """The `summary`, with these readings in place of its own."""
         anew = Summary().after(readings, (), self.flown._basis())
@@ -227,10 +246,10 @@ class WithOffice(Archive):
             reports=summary.reports, longest_s=summary.longest_s, discharge=summary.discharge
         )
 
-    def _numbers_flown(self, mote: int, flown: Summary) -> list[int]:
+    def _numbers_flown(self, mote: int, flown: Summary | None) -> list[int]:
         """Some numbers of readings that the mote had taken by the last flight, with each boot's highest."""
         told = (row.next_number - 1 for row in self.visits_of(mote) if row.first_number is not None)
-        return [*(one.number for one in flown.numbered), *told]
+        return [*(one.number for one in (flown.numbered if flown else ())), *told]
 
     @remembered()
     def every_hour(self) -> list[HourSummary]:
