@@ -31,7 +31,7 @@ def test_each_gap_has_its_own_cause(camp):
     assert camp.gaps() == [*closed, (14, 16, 2, "not_offered_then")]
     camp.fly(19.5, lost=[3, 4], dead=[0])
     assert camp.gaps() == [*closed, (14, 20, 6, "silent")]
-    assert "GAPS: 14 records are lacking in Ridge" in camp.export()
+    assert "GAPS: 14 or more records are lacking in Ridge" in camp.export()
     assert camp.rows("gaps.csv")[2] == ["Ridge", iso(6), iso(8), "2", "missing", "0", ""]
 
 

@@ -23,7 +23,7 @@ LONG = CRACK.replace(
     '[{ name = "width"',
     "[" + "".join(f'{{ name = "f{n}", unit = "mm" }}, ' for n in range(20)) + '{ name = "width"',
 )
-MINUTES = 8 * 60
+MINUTES, LAST = 8 * 60, 7
 
 
 def log(camp, name: str, minute: int) -> list[int]:
@@ -53,8 +53,14 @@ def gaps_of(camp, name: str) -> list[tuple[float, float, int]]:
 
 
 def hours_with_no_mean(camp, name: str) -> set[int]:
-    means = camp.load().site.means(name, "1h").iloc[:, 0]
-    return {time.hour for time in means.index[means.isna()]}
+    return of_the_ended(camp.load().site.means(name, "1h").iloc[:, 0])
+
+
+def of_the_ended(means) -> set[int]:
+    """The hours with no mean, but for the last. That has not ended when the drone comes, so it has none."""
+    hours = {time.hour for time in means.index[means.isna()]}
+    assert LAST in hours or means.index[-1].hour < LAST
+    return hours - {LAST}
 
 
 def bridged(curve, minutes) -> set[int]:
@@ -88,7 +94,7 @@ def test_every_lost_row_is_in_a_gap_and_in_no_mean_or_line(camp, site, seed):
     counted = sum(records for *_, records in gaps)
     assert counted <= len(gone) if ONE in site else counted == len(gone)
     touched = {int(end // 60) for first, until, _ in gaps for end in (first, until - 0.01)}
-    hours = {minute // 60 for minute in gone}
+    hours = {minute // 60 for minute in gone} - {LAST}
     assert hours <= hours_with_no_mean(camp, "Crack") <= hours | touched
     page = Watched(camp.folder)
     assert page.metric("lacking_records", by="station").get("Crack") == (counted or None)
@@ -111,7 +117,7 @@ def test_a_second_submission_closes_just_the_gaps_whose_rows_it_brings(camp, see
     gaps = gaps_of(camp, "Crack")
     assert [records for *_, records in gaps] == [1] * len(gone_again)
     assert all(gaps[0][0] <= minute < gaps[0][1] for minute in gone_again)
-    assert bool(hours_with_no_mean(camp, "Crack")) == bool(gone_again)
+    assert bool(hours_with_no_mean(camp, "Crack")) == any(minute < 60 * LAST for minute in gone_again)
 
 
 TWO_STRINGS = """
@@ -138,8 +144,7 @@ def hand_over(camp, logger, minute: int) -> int:
 
 
 def lacks_means(camp, logger) -> set[int]:
-    means = camp.load().site.means(logger[0], "1h")[logger[1]]
-    return {time.hour for time in means.index[means.isna()]}
+    return of_the_ended(camp.load().site.means(logger[0], "1h")[logger[1]])
 
 
 @pytest.mark.parametrize("seed", range(6))

@@ -13,6 +13,7 @@ from frostline.drone.archive import GOOD_LINK_PERCENT, Archive, MoteRow, Reading
 from frostline.drone.archive.sources import Account, accounts_of, doubts_by_hour, source_lines
 from frostline.drone.decode import Recovered
 from frostline.drone.messengers import MEASURING_S
+from frostline.drone.state.devices import Devices
 from frostline.drone.waits import VISIT_S_MAX, late_motes
 from frostline.exports.metadata import SurveyMetadata
 from frostline.formats.probe import own_time_s
@@ -108,6 +109,12 @@ class ArchiveView:
         self.stalled = stalled_motes(archive, self.late)
         if all(self.motes[mote].state in _UNHEARD for mote in self.late) or has_sealed_lately(archive):
             self.motes = motes_as_shown(archive)  # or else the stoppage speaks against all that were not met
+        self.motes = [_with_seals_since(archive, row) for row in self.motes]
+        devices, since_s = rosters.devices if rosters else Devices(), flown_s - archive.windows().longest_s
+        self.reflashed = devices.reflashed  # these have had another flash, and the next within a window
+        self.newly_reflashed = {
+            mote for mote in self.reflashed if devices.replaced_s.get(mote, inf) >= since_s
+        }
         self.newly_met = newly_met(archive, self.accounts)
         self.visits = Counter(row.state for row in self.motes)
         members = [row for row in self.motes if rosters is None or row.mote in rosters.members.standing]
@@ -239,6 +246,16 @@ def _latest_and_pending(
         if is_latest and at_s <= landings_s.get(found.flight[-1], inf) + VISIT_S_MAX:
             return found
     return archive.columns_of(mote)
+
+
+def _with_seals_since(archive: Archive, row: MoteRow) -> MoteRow:
+    """The row of a mote that is no longer heard, less the pending readings that have proved sealed."""
+    if not (row.state in _UNHEARD and row.health and row.health.pending):
+        return row
+    if not any(visit.is_emptied for visit in archive.visits_of(row.mote)[-1:]):  # so some may not be at home
+        return row
+    still = archive.pending_or_since(row.mote, inf).state.count("pending")
+    return row._replace(health=row.health._replace(pending=min(row.health.pending, still)))
 
 
 def _pending(rows: list[MoteRow]) -> int:

@@ -97,9 +97,8 @@ def headline(lines: Sequence[FateCount]) -> str:
     if any(line.fate == Fate.UNOPENED.name.lower() for line in lines):
         return f"The sensors took {taken}. Which of them came home was not looked at."
     words = {"home": "came home", "basin": "still in the basin", "doubt": "in doubt", "lost": "not saved"}
-    parts = (f"{counts[place]:,} {words[place]}" for place in get_args(Whereabouts) if counts[place])
     again = sum(line.readings for line in lines if line.fate == Fate.HOME_AGAIN.name.lower())
-    return (
-        f"Of {taken}: {', '.join(parts)}."
-        + f" {again:,} of those came home as rows submitted again." * bool(again)
-    )
+    counts["home"] -= again
+    parts = [f"{counts[place]:,} {words[place]}" for place in get_args(Whereabouts) if counts[place]]
+    parts += [f"{again:,} lost but submitted again"] * bool(again)
+    return f"Of {taken}: {', '.join(parts)}."

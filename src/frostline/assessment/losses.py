@@ -18,6 +18,9 @@ if TYPE_CHECKING:  # it needs the testbed, and a real survey has none
     from frostline.assessment.mesh_view import MeshView
 
 _MISSING = "The numbers of the mote's other readings show that it took them."
+_UNRELAYED = (
+    "The gateways brought later ones, but not these. A flight brings those that the motes still keep."
+)
 _REFUSED = "The mote did not take them, and no verdict counts them."
 
 
@@ -30,6 +33,7 @@ class Loss(NamedTuple):
     label: str
     remark: str
     spans_s: Sequence[Span] = ()  # in which the mote took or refused them, by the archive
+    is_least: bool = False  # there may be more
 
 
 def losses_in(mesh: "MeshView | None", archive: ArchiveView | None) -> list[Loss]:
@@ -41,8 +45,13 @@ def losses_in(mesh: "MeshView | None", archive: ArchiveView | None) -> list[Loss
     for mote, account in archive.accounts.items() if archive else ():
         if holes := account.holes:
             count, spans_s = sum(one.readings for one in holes), [one[:2] for one in holes]
-            found.append(Loss(mote, "missing", count, "Missing", _MISSING, spans_s))
-        if refusals := account.refusals:
+            is_least = any(one.is_least for one in holes)
+            found.append(Loss(mote, "missing", count, "Missing", _MISSING, spans_s, is_least))
+        if holes := account.unrelayed:
+            count, spans_s = sum(one.readings for one in holes), [one[:2] for one in holes]
+            is_least = any(one.is_least for one in holes)
+            found.append(Loss(mote, "missing", count, "Not relayed", _UNRELAYED, spans_s, is_least))
+        if refusals := [*account.refusals, *account.unreported]:
             count, spans_s = sum(one.readings for one in refusals), [one[:2] for one in refusals]
-            found.append(Loss(mote, "refused", count, "Refused", _REFUSED, spans_s))
+            found.append(Loss(mote, "refused", count, "Refused", _REFUSED, spans_s, bool(account.unreported)))
     return found

@@ -112,12 +112,13 @@ def mote_readings(
     landings_s: Mapping[int, float],
     account: Account | None = None,
 ) -> MoteReadings:
-    plain, lost_s = None, _lost_s(archived, account, metadata)
+    plain, lost_s = None, _lost_s(archived, account and account.with_the_latest(), metadata)
     if metadata.probe and metadata.start and not offered:
         times_s, values_c, places, _ = plain_profiles(archived, metadata, metadata.probe)
         ats_s = np.array(archived.at_s)[places]
         by_s = np.fromiter(map(landings_s.get, archived.flight, repeat(inf)), float)[places]
         is_sound = (ats_s <= by_s) & (times_s < metadata.start.timestamp() + ats_s + _LEAD_MAX_S)
+        is_sound &= ~np.array(archived.are_in_doubt(), bool)[places]
         rows = np.flatnonzero(is_sound)[:-LISTED_MAX]
         plain = Profiles(times_s[rows], values_c[rows], places[rows], {})
         archived = archived.at(np.delete(np.arange(len(archived.at_s)), plain.readings).tolist())

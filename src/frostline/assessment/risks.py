@@ -4,7 +4,7 @@ A *station* is a borehole or another sensor, and a *record* is one row of its va
 """
 
 from collections import Counter
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from datetime import UTC, datetime
 from typing import Literal, NamedTuple
 
@@ -59,6 +59,8 @@ def answer_of(view: View) -> Answer:
         return Answer("unknown", f"Not known until a flight{' or a round' * bool(view.office)}", risks, notes)
     if outlook.unopened:
         return Answer("unknown", "Not all was looked at", risks, notes)
+    if view.office and view.office.gateways and not view.office.heard and view.are_visits_current:
+        return Answer("unknown", "No gateway has reported a round lately", risks, notes)
     if view.mesh:
         return Answer("fine", "No sign of trouble", risks, notes)
     if view.office and view.office.heard and view.office.unknown and not view.are_visits_current:
@@ -222,7 +224,19 @@ def _of_the_sources(view: View, outlook: Outlook) -> Iterator[Risk]:
         details.append(f"They are of {_name_motes(view, motes)}.")
         if made_good := [mote for mote in motes if view.is_made_good(mote)]:
             details.append(MADE_GOOD.format(motes=_name_motes(view, made_good)))
-        yield Risk(kind, f"{counted(by_cause.total(), 'reading')} {words}", details)
+        least = "At least " * any(one.is_least for one in losses)
+        yield Risk(kind, f"{least}{counted(by_cause.total(), 'reading')} {words}", details)
+    if reflashed := _reflashed(view, view.archive.newly_reflashed if view.archive else ()):
+        yield Risk(
+            "another_flash",
+            f"{counted(len(reflashed), 'mote')} may have lost readings",
+            [_why_lost(view, reflashed)],
+        )
+    if faulty := view.giving_error_codes:
+        why = (
+            f"The latest profile of {_name_motes(view, faulty)} has an error code in place of a temperature."
+        )
+        yield Risk("error_codes", f"Error codes from {counted(len(faulty), 'mote')}", [why])
     if view.archive and (full := view.archive.full):
         why = (
             f"The flash of {_name_motes(view, full)} had no room when the drone last met it. A full mote"
@@ -246,6 +260,18 @@ def _of_the_sources(view: View, outlook: Outlook) -> Iterator[Risk]:
         )
 
 
+def _reflashed(view: View, motes: Iterable[int]) -> list[int]:
+    """Of these motes with another flash, those that may lack readings for it. A run's ledger knows better."""
+    return [] if view.mesh else [mote for mote in sorted(motes) if not view.is_made_good(mote)]
+
+
+def _why_lost(view: View, motes: Sequence[int]) -> str:
+    return (
+        f"The drone found {_name_motes(view, motes)} with another flash, as after a wipe or a restore."
+        " Readings that had not sealed before that may be lost, and nothing can count them."
+    )
+
+
 def _of_the_site(view: View) -> Iterator[Risk]:
     if view.site_error:
         yield Risk("site_file", "The site file cannot be read", [f"{view.site_error}."])
@@ -255,18 +281,25 @@ def _of_the_site(view: View) -> Iterator[Risk]:
     if empty := [name for name, one in view.stations.items() if one.is_empty]:
         why = f"Nothing has come home from a logger of {some_of(empty)}."
         yield Risk("site_no_data", f"No data from {counted(len(empty), 'logger')}", [why])
+    if faulty := [f"{name} ({some_of(one.faulty)})" for name, one in view.stations.items() if one.faulty]:
+        why = (
+            f"The latest records of {some_of(faulty)} have only error codes, empty cells or impossible values"
+            " there. If a sensor is known to be broken, discard its values in the site file."
+        )
+        yield Risk("site_faulty", f"No good values from sensors of {counted(len(faulty), 'station')}", [why])
     gapped = {name: one for name, one in view.stations.items() if one.lacking and not one.is_empty}
     if gaps := {name: one.counted_gaps for name, one in gapped.items()}:
         advice = list(_advice_on(gaps))
         if replaced := [name for name, one in gapped.items() if one.lacks_rows_of_a_former_mote]:
             advice.append(f"If the former mote of {some_of(replaced)} is dead, first {BACKDATE}.")
-        yield Risk("site_gaps", _name_lacking(gaps), advice)
+        is_open = any(one.is_open for one in gapped.values())
+        yield Risk("site_gaps", _name_lacking(gaps, is_open), advice)
     if view.site and (unread := view.site.unread):
         readings = counted(sum(one.readings for one in unread), "reading")
         yield Risk("site_unread", f"{readings} in no series", [f"{unread[0]}."])
 
 
-def _name_lacking(gaps: Mapping[str, Sequence[Gap]]) -> str:
+def _name_lacking(gaps: Mapping[str, Sequence[Gap]], is_open: bool) -> str:
     """A headline that names the stations (boreholes or other sensors) which lack records.
 
     `gaps` is by station. A station whose gaps have no count may have lost nothing, so it is named apart.
@@ -276,7 +309,9 @@ def _name_lacking(gaps: Mapping[str, Sequence[Gap]]) -> str:
     if not sure:
         return f"{some_of(unsure)} may lack records"
     every = [gap for name in sure for gap in gaps[name]]
-    records = "at least " * may_lack_more(every) + counted(sum(gap.records for gap in every), "record")
+    records = "at least " * (is_open or may_lack_more(every)) + counted(
+        sum(gap.records for gap in every), "record"
+    )
     lacks = f"{some_of(sure)} {'lack' if len(sure) > 1 else 'lacks'} {records}"
     return f"{lacks}, and {some_of(unsure)} may lack some" if unsure else lacks
 
@@ -302,6 +337,8 @@ def _advice_on(gaps: Mapping[str, Sequence[Gap]]) -> Iterator[str]:
 def _notes(view: View, outlook: Outlook) -> Iterator[str]:
     if outlook.made_good:
         yield f"{counted(outlook.made_good, 'lost reading')} had a row that was submitted again, and is home."
+    if view.archive and (earlier := _reflashed(view, view.archive.reflashed - view.archive.newly_reflashed)):
+        yield _why_lost(view, earlier)
     if outlook.unopened:
         yield (
             f"Not looked at: {counted(outlook.unopened, 'reading')} that the run's own flights may have"

@@ -28,7 +28,11 @@ class MoteState(StrEnum):
 class Fate(Enum):
     """Where a reading is, and what a project's leader is told of it."""
 
-    HOME = "home", "Came home", "The drone has them, each verified, whether or not they had sealed."
+    HOME = (
+        "home",
+        "Came home",
+        "They have been fetched or relayed, each verified, whether or not they had sealed.",
+    )
     HOME_AGAIN = "home", "Lost, but submitted again", "The same rows of the same motes have come home."
     SEALED = "basin", "Sealed, and waiting for a flight", "They are saved across the basin."
     UNOPENED = "basin", "Not looked at", "Which of them the flights brought was not looked at."

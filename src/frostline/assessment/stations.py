@@ -4,9 +4,9 @@ The *site file* is where the user describes the survey's boreholes and other sen
 *station*, and a *record* is one row of its values.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Mapping, Sequence
 from itertools import pairwise
-from math import ceil
+from math import ceil, inf
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -16,9 +16,11 @@ from frostline.sites import tables
 from frostline.sites.gaps import LATE, Gap, UnplacedGap, may_lack_more
 from frostline.sites.history import History, Holdings
 from frostline.sites.series import Flag, has_a_slot
-from frostline.sites.stations import Channel, Station
+from frostline.sites.stations import Channel, Deployment, Station, name_channel
 
 _NOTHING_LOST = "flagged", "not_deployed"  # the records of such a gap came home, or were never measured
+_FAULTS = Flag.missing, Flag.error_code, Flag.out_of_range
+_FAULTY_RECORDS = 2  # in a row, so that one bad value is no risk
 
 
 class LatestValues(NamedTuple):
@@ -39,6 +41,11 @@ class StationStatus(NamedTuple):
     has_stopped: bool  # a logger has given nothing lately
     is_empty: bool  # a logger that was deployed has given nothing at all
     latest: list[LatestValues]
+    faulty: Sequence[str] = ()  # the depths or fields that have lately given no good value
+    lasts_s: Sequence[
+        tuple[Deployment, float]
+    ] = ()  # the last record of each that served since the last flight
+    is_open: bool = False  # it may lack records that no gap shows, as they were due since the last flight
 
     @classmethod
     def of(cls, history: History, holdings: Holdings) -> "StationStatus":
@@ -50,19 +57,44 @@ class StationStatus(NamedTuple):
             for place, one in enumerate(station.deployments)
             if not giving or flown_s < one.until_s
         )
+        has_slot = has_a_slot(history.raw, history.raw_flags)
+        lasts_s = [
+            (one, float(history.raw.times_s[has_slot & (history.raw.deployments == place)].max(initial=-1)))
+            for place, one in enumerate(station.deployments)
+        ]
+
+        def may_be_on_its_way(gap: Gap) -> bool:
+            its_own = (last_s for one, last_s in lasts_s if (one.mote, one.logger) == (gap.mote, gap.logger))
+            is_last = all(last_s < gap.until_s for last_s in its_own)
+            return is_last and gap.until_s >= flown_s and not isinstance(gap, UnplacedGap)
+
         lacking = [
-            gap
-            for gap in history.gaps
-            if gap.cause not in _NOTHING_LOST and (isinstance(gap, UnplacedGap) or not gap.until_s >= flown_s)
+            gap for gap in history.gaps if gap.cause not in _NOTHING_LOST and not may_be_on_its_way(gap)
         ]
         row = dict(zip(tables.STATIONS.split(","), tables.station_row(history), strict=True))
         has_stopped = bool(flown) and _has_stopped(history.gaps, holdings, flown_s)
         latest = _latest_values(history)
-        return cls(station, row, history.gaps, lacking, has_stopped, is_empty, latest)
+        serving = [(one, last_s) for one, last_s in lasts_s if flown_s < one.until_s]
+        faulty = _faulty(history, flown_s)
+        return cls(station, row, history.gaps, lacking, has_stopped, is_empty, latest, faulty, serving)
+
+    def between_flights(self, due_s: Mapping[int, float], unheard: Container[int]) -> "StationStatus":
+        """This status, with what the office knows.
+
+        `due_s` has, by mote, the time up to which its records should have come through the gateways. Of the
+        `unheard` motes there is no current news.
+        """
+        status = self._replace(is_open=any(one.mote in unheard for one, _ in self.lasts_s))
+        for one, last_s in self.lasts_s:
+            next_s = last_s + one.every_s if last_s >= 0 else one.from_s
+            if next_s + one.every_s < min(due_s.get(one.mote, -inf), one.until_s):
+                status = status._replace(is_open=True)
+                status = status._replace(has_stopped=True) if last_s >= 0 else status._replace(is_empty=True)
+        return status
 
     @property
     def is_whole(self) -> bool:
-        return not (self.lacking or self.has_stopped or self.is_empty)
+        return not (self.lacking or self.has_stopped or self.is_empty or self.is_open)
 
     @property
     def lacks_rows_of_a_former_mote(self) -> bool:
@@ -89,7 +121,7 @@ class StationStatus(NamedTuple):
 
     @property
     def may_lack_more(self) -> bool:
-        return may_lack_more(self.counted_gaps)
+        return self.is_open or may_lack_more(self.counted_gaps)
 
     def with_lost(self, lost: Iterable[tuple[int, int]]) -> "StationStatus":
         """This status, with gaps for records that only the testbed knows to be lost, each given as mote and
@@ -134,6 +166,29 @@ def _has_stopped(gaps: Sequence[Gap], holdings: Holdings, flown_s: float) -> boo
         due = ceil((flown_s - unheard_s - from_s) * count / max(until_s - from_s, 1))
         lacking[mote, logger, until_s] = lacking.get((mote, logger, from_s), 0) + min(max(due, 0), count)
     return any(until_s >= flown_s and count > 1 for (_, _, until_s), count in lacking.items())
+
+
+def _faulty(history: History, flown_s: float) -> list[str]:
+    """The depths or fields that have no good value in the latest records of a logger in service.
+
+    One that the site file discards is known to be broken, and is left out.
+    """
+    station, raw, found = history.station, history.raw, list[str]()
+    has_slot = has_a_slot(raw, history.raw_flags)
+    for place, one in enumerate(station.deployments):
+        rows = np.flatnonzero(has_slot & (raw.deployments == place))
+        latest_s = np.unique(raw.times_s[rows])[-_FAULTY_RECORDS:]
+        if len(latest_s) < _FAULTY_RECORDS or one.until_s <= max(latest_s[-1] + one.every_s, flown_s):
+            continue
+        are_faulty = np.isin(history.raw_flags[rows[raw.times_s[rows] >= latest_s[0]]], _FAULTS).all(axis=0)
+        discards = [fix for fix in station.corrections if fix.discard and fix.covers(latest_s[-1])]
+        discarded = {channel for fix in discards if fix.up_to_revision is None for channel in fix.changes}
+        found += (
+            name_channel(channel) + " m" * (station.kind == "borehole")
+            for channel, is_faulty in zip(station.fields, are_faulty, strict=True)
+            if is_faulty and channel in one.channels and channel not in discarded
+        )
+    return list(dict.fromkeys(found))
 
 
 def _latest_values(history: History) -> list[LatestValues]:

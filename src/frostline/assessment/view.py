@@ -17,7 +17,7 @@ from frostline.assessment.archive_view import ArchiveView
 from frostline.assessment.losses import Loss, losses_in
 from frostline.assessment.motes import Defect, MoteFigures, Thresholds, mote_figures
 from frostline.assessment.office_view import OfficeFile, OfficeView
-from frostline.assessment.profiles import ShownReading, latest_of, shown_readings
+from frostline.assessment.profiles import ShownReading, flags_of, latest_of, shown_readings
 from frostline.assessment.site_view import SiteView
 from frostline.assessment.states import Fate, FateCount, Waiting, tally
 from frostline.assessment.stations import StationStatus
@@ -200,7 +200,31 @@ class View:
         for row, fate in self.mesh.ledger if self.mesh else ():
             if fate.is_missing and (record := self.site.record_in(row.payload)):
                 lost[record[0]].add((row.mote, record[1]))
-        return {one.station.name: one.with_lost(lost[one.station]) for one in self.site.stations}
+        stations = {one.station.name: one.with_lost(lost[one.station]) for one in self.site.stations}
+        if not (self.office and self.office.gateways and self.calendar.start):
+            return stations
+        start_s, heard = self.calendar.start.timestamp(), enumerate(self.office.heard_at)
+        due_s = {mote: start_s + (at - _NEWS_LASTS_HOURS) * HOUR_S for mote, at in heard if at is not None}
+        unheard = (
+            () if self.are_visits_current else set(range(len(self.office.states))) - {*self.office.heard}
+        )
+        return {name: one.between_flights(due_s, unheard) for name, one in stations.items()}
+
+    @cached_property
+    def giving_error_codes(self) -> list[int]:
+        """The motes whose latest profile has an error code, apart from those that the site file describes."""
+        by_mote = defaultdict(list)
+        for one in self.archive.last_readings if self.archive else ():
+            latest = self.last_readings[one.mote]
+            if one.payload == latest.payload and not (self.site and self.site.site.by_mote.get(one.mote)):
+                by_mote[one.mote].append(one)
+        retired = {one.mote for one in self.motes if one.is_retired}
+        return [
+            mote
+            for mote, its_own in by_mote.items()
+            if mote not in retired
+            and any(one.flag == "error_code" for one in flags_of(its_own, self.metadata))
+        ]
 
     def is_made_good(self, mote: int) -> bool:
         """Whether the site file's series from this mote are whole, even if the archive lacks some of its

@@ -52,6 +52,8 @@ def whole_means(history: History, edges_s: Times, plain: Floats) -> Floats:
             for gap in *history.gaps, *history.silences():
                 # A gap of no length stands for the time before the first record.
                 first_s, end_s = max(min(gap.from_s, gap.until_s - 1), from_s), min(gap.until_s, until_s)
+                if gap.cause == "flagged":  # its records are home, so it ends with the last of them
+                    end_s = min(end_s, max(gap.until_s - one.every_s, first_s) + 1)
                 if (gap.mote, gap.logger) == (one.mote, one.logger) and first_s < end_s:
                     first = max(edges_s.searchsorted(first_s, "right") - 1, 0)
                     means[first : edges_s.searchsorted(end_s), column] = np.nan

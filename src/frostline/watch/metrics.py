@@ -47,7 +47,7 @@ class _ViewCollector(Collector):
             yield from _of_each_probe(view)
         if view.office:
             yield from _of_the_office(view, view.office)
-        if view.visited_at is not None:
+        if view.known_at is not None:
             yield from _of_the_losses(view)
         if view.mesh:
             yield from _of_the_mesh(view.mesh)
@@ -112,7 +112,8 @@ def _of_the_archive(archive: ArchiveView) -> Iterator[Metric]:
     yield _counts("visited_motes", "Motes, as the drone last found them.", "state", VISITS, archive.visits)
     yield CounterMetricFamily("frostline_flights", "Flights in the archive.", len(archive.flights))
     if archive.reports:
-        refused = sum(one.readings for account in archive.accounts.values() for one in account.refusals)
+        accounts = (one.with_the_latest() for one in archive.accounts.values())
+        refused = sum(one.readings for account in accounts for one in account.refusals)
         yield _gauge("refused_readings", "Readings that motes have told of refusing.", refused)
     if len(archive.flights) > len(archive.undated):
         yield _gauge("last_flight_seconds", "When the last dated flight began.", archive.hour * HOUR_S)
@@ -187,7 +188,7 @@ def _of_the_office(view: View, office: OfficeView) -> Iterator[Metric]:
         return None if hour is None else max(view.hour - hour, 0) * HOUR_S
 
     yield _gauge("office_running", "1 while the office saves its news.", office.is_running)
-    silent = sum(len(one.motes) for one in office.silent)
+    silent = office.states.count("silent")
     states = {"heard": len(office.heard), "silent": silent, "unknown": len(office.unknown)}
     yield _counts("office_motes", "Motes, as the gateways' rounds show them.", "state", states, states)
     ages_s = ((mote, age_s(at)) for mote, at in enumerate(office.heard_at))

@@ -62,12 +62,12 @@ export function readByKeys(chart, on = {}) {
     event.preventDefault();
     row = (row + (rows ?? 0) + all.length) % all.length;
     const { trace, curveNumber, numbers, say, level = 0 } = all[row];
-    if (last?.row === row && last.count !== numbers.length && typeof last.x === "string") {
+    if (last && (last.row !== row || last.count !== numbers.length) && typeof last.x === "string") {
       column = numbers.findLastIndex(n => trace.x[n] <= last.x);
     }
     column = Math.min(Math.max(column + (columns ?? 0), 0), numbers.length - 1);
     const number = numbers[column];
-    last = { row, x: trace.x[number], count: numbers.length };
+    last = { row, x: rows && last ? last.x : trace.x[number], count: numbers.length };
     line.textContent = `${say(number)} (${column + 1} of ${numbers.length})`;
     if (isPicked) return on.pick(trace, number);
     if (factor) await on.zoom(factor, trace, number);

@@ -6,6 +6,7 @@ import { patch } from "./patch.js";
 const PAUSE_MS = 1000;
 const PAUSE_FACTOR = 3; // times as long as an update took, so that a large survey leaves most of a core free
 const PATIENCE_MS = 60000;
+const OVERDUE_MS = 5000; // after which the page says that it is waiting
 const PRESS_MAX_MS = 10000; // a press on a scroll bar may never be seen to end
 const ZOOM_MAX = 256;
 const AUTHORIZATION = { Authorization: `Bearer ${new URLSearchParams(location.search).get("token")}` };
@@ -146,15 +147,22 @@ async function show(state) {
   if (section) goTo(section);
 }
 
+function warn(trouble) {
+  element("trouble").textContent = trouble;
+  element("trouble").hidden = !trouble;
+}
+
 async function update() {
   clearTimeout(timer);
   const number = ++asked;
   const began = performance.now();
   let trouble = "";
+  const waiting = setTimeout(() => number === asked && warn("This page may be out of date: the server has not answered yet."), OVERDUE_MS);
   try {
     const response = await fetch(`state?${chosen}&seen=${seen}`, { headers: AUTHORIZATION, signal: AbortSignal.timeout(PATIENCE_MS) });
     if (!response.ok) throw new Error(await response.text());
     const state = response.status === 204 ? null : await response.json();
+    clearTimeout(waiting);
     while (release) await release;
     if (state && number === asked) {
       await show(state);
@@ -163,10 +171,10 @@ async function update() {
   } catch (error) {
     trouble = `This page is out of date, and keeps trying: ${error.message}`;
   }
+  clearTimeout(waiting);
   if (number !== asked) return; // a click has asked again since
-  element("trouble").textContent = trouble;
-  element("trouble").hidden = !trouble;
-  timer = setTimeout(update, Math.max(PAUSE_MS, PAUSE_FACTOR * (performance.now() - began)));
+  warn(trouble);
+  timer = setTimeout(update, trouble ? PAUSE_MS : Math.max(PAUSE_MS, PAUSE_FACTOR * Math.min(performance.now() - began, OVERDUE_MS)));
 }
 
 function remember(key, value) {
