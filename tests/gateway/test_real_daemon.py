@@ -12,20 +12,11 @@ from frostline.formats.reading import reading_id
 from frostline.formats.survey_file import read_survey
 from frostline.formats.uplink import TakenBatch
 from frostline.gateway.disk import Disk
-from tests.support.bench import Bench, wait_until
+from tests.support.bench import GatewayBench, wait_until
 from tests.support.commands import PROGRAM, frostline
 from tests.support.office_rig import OfficeRig, Program
 
 pytestmark = pytest.mark.long
-
-
-class GatewayBench(Bench):
-    """Mote 0 is a gateway."""
-
-    def _command(self, mote):
-        credential = self.survey.parent / "gateways" / "0.credential"
-        options = ["--gateway", credential, "--uplink-bytes-per-hour", 50_000]
-        return super()._command(mote) + options * (mote == 0)
 
 
 def taken(path, survey):

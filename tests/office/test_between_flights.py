@@ -9,6 +9,7 @@ import pytest
 
 from frostline.analysis import SurveyWarning, load
 from frostline.formats import numbers
+from frostline.formats.health import Battery
 from frostline.formats.survey import HOUR_S
 from frostline.office.core import Office
 from frostline.office.service import Service
@@ -17,7 +18,7 @@ from frostline.sites.site_file import read_site
 from tests.support.commands import frostline
 from tests.support.office_rig import OfficeRig
 from tests.support.uploads import batch, news, signed, upload
-from tests.support.watch.watching import Watched
+from tests.support.watch.watching import Watched, record_flight, report
 
 pytestmark = pytest.mark.slow
 
@@ -38,7 +39,9 @@ def office(tmp_path):
         yield office
 
 
-def relay(office, minutes=MINUTES, missed=(), restarts=(), refused=(), broken=()) -> None:
+def relay(
+    office, minutes=MINUTES, missed=(), restarts=(), refused=(), broken=(), heard=lambda _: range(24)
+) -> None:
     """Mote 5 takes a record at each of these minutes of the survey, and a round hears all motes each 30."""
     station, readings, number = read_site(office.folder / "site.toml")["Crack"], {}, numbers.BASE_STEP
     for minute in sorted(minutes):
@@ -52,14 +55,14 @@ def relay(office, minutes=MINUTES, missed=(), restarts=(), refused=(), broken=()
     with closing(Store(office.archive, office.survey)) as store:
         service = Service(Office(office.survey, store.memory()), store, lambda: now_s, lambda: [0])
         for now_s in range(0, 10 * HOUR_S + 1, 120):
-            if now_s % 1_800 == 1_440:
+            if now_s % 1_800 == 1_440 and heard(now_s):
                 due = [
                     readings.pop(minute)
                     for minute in list(readings)
                     if 60 * minute <= now_s and minute not in missed
                 ]
                 service.take(
-                    0, upload(0, news(now_s, range(24)), *[batch(office.survey, due)] if due else ())
+                    0, upload(0, news(now_s, heard(now_s)), *[batch(office.survey, due)] if due else ())
                 )
             service.tick()
         service._saved_real_s = 0
@@ -127,3 +130,23 @@ def test_a_sensor_that_gives_only_error_codes_is_a_risk_until_it_is_discarded(of
     discard = 'correction = [{ name = "broken", fields = ["width"], discard = true }]\n'
     (office.folder / "site.toml").write_text(SITE + discard * is_discarded)
     assert list(seen(office)[0]) == ["site_faulty"] * (not is_discarded)
+
+
+def test_a_fresh_flight_does_not_make_a_gateway_that_has_never_called_look_well(office):
+    reports = {mote: report(mote, Battery(), up_s=10 * HOUR_S) for mote in range(24)}
+    record_flight(office.archive, office.survey, 9.9, reports)
+    relay(office, (), heard=lambda _: ())
+    (office.folder / "site.toml").unlink()
+    assert "No gateway has reported a round" in Watched(office.folder).words("header")
+
+
+def test_every_view_has_one_count_of_silent_motes_after_a_flight_has_missed_them_too(office):
+    relay(office, heard=lambda now_s: range(24 if now_s < 8 * HOUR_S else 14))
+    record_flight(office.archive, office.survey, 9.9, {})
+    page = Watched(office.folder)
+    assert (
+        page.metric("office_motes", "state")["silent"]
+        == sum(page.metric("mote_silent", "mote").values())
+        == 10
+    )
+    assert "10 silent" in page.words("office")

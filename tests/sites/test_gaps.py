@@ -32,7 +32,7 @@ def test_each_gap_has_its_own_cause(camp):
     camp.fly(19.5, lost=[3, 4], dead=[0])
     assert camp.gaps() == [*closed, (14, 20, 6, "silent")]
     assert "GAPS: 14 or more records are lacking in Ridge" in camp.export()
-    assert camp.rows("gaps.csv")[2] == ["Ridge", iso(6), iso(8), "2", "missing", "0", ""]
+    assert camp.rows("gaps.csv")[2] == ["Ridge", iso(6), iso(8), "2", "missing", "0", "", "0"]
 
 
 def test_a_loggers_own_gap_is_told_from_a_loss_in_a_file_that_went_in_at_once(camp):

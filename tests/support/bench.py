@@ -72,6 +72,15 @@ class Bench:
         wait_until(lambda: words in self.log(mote), f"mote {mote} logs {words!r}")
 
 
+class GatewayBench(Bench):
+    """Mote 0 is a gateway."""
+
+    def _command(self, mote):
+        credential = self.survey.parent / "gateways" / "0.credential"
+        options = ["--gateway", credential, "--uplink-bytes-per-hour", 50_000]
+        return super()._command(mote) + options * (mote == 0)
+
+
 def blocks_of_stream(image: bytes, stream: str) -> list[int]:
     """Oldest first, on the usual flash."""
     streams = streams_on(Chip(ImageFlash(image), len(image), print))

@@ -252,7 +252,8 @@ def _with_seals_since(archive: Archive, row: MoteRow) -> MoteRow:
     """The row of a mote that is no longer heard, less the pending readings that have proved sealed."""
     if not (row.state in _UNHEARD and row.health and row.health.pending):
         return row
-    if not any(visit.is_emptied for visit in archive.visits_of(row.mote)[-1:]):  # so some may not be at home
+    visits = archive.visits_of(row.mote)
+    if not any(one.is_emptied and one.flight == visits[-1].flight for one in visits):  # some may not be home
         return row
     still = archive.pending_or_since(row.mote, inf).state.count("pending")
     return row._replace(health=row.health._replace(pending=min(row.health.pending, still)))

@@ -180,7 +180,8 @@ def _faulty(history: History, flown_s: float) -> list[str]:
         latest_s = np.unique(raw.times_s[rows])[-_FAULTY_RECORDS:]
         if len(latest_s) < _FAULTY_RECORDS or one.until_s <= max(latest_s[-1] + one.every_s, flown_s):
             continue
-        are_faulty = np.isin(history.raw_flags[rows[raw.times_s[rows] >= latest_s[0]]], _FAULTS).all(axis=0)
+        flags = history.raw_flags[rows[raw.times_s[rows] >= latest_s[0]]]
+        are_faulty = np.asarray(np.isin(flags, _FAULTS).all(axis=0))
         discards = [fix for fix in station.corrections if fix.discard and fix.covers(latest_s[-1])]
         discarded = {channel for fix in discards if fix.up_to_revision is None for channel in fix.changes}
         found += (
