@@ -152,9 +152,9 @@ def test_on_real_daemons_the_borehole_that_lacks_records_is_named(tmp_path):
         wait_until(lambda: not bench.sensor(0).status()["pending"], "the last row has sealed")
         fly()
     with every_view(home) as (page, risks, report):
-        assert risks["site_gaps"] == "Ridge lacks 5 records"
-        page.shows("#site-panel .breach", "^5 in 1 gap$")
-        assert "Ridge lacks 5 records" in report and "5 in 1 gap" in report
+        assert risks["site_gaps"] == "Ridge lacks at least 5 records"
+        page.shows("#site-panel .breach", "^at least 5 in 1 gap$")
+        assert "Ridge lacks at least 5 records" in report and "at least 5 in 1 gap" in report
 
 
 def test_every_view_takes_a_site_file_from_elsewhere(tmp_path, monkeypatch):

@@ -75,7 +75,7 @@ class StationStatus(NamedTuple):
         has_stopped = bool(flown) and _has_stopped(history.gaps, holdings, flown_s)
         latest = _latest_values(history)
         serving = [(one, last_s) for one, last_s in lasts_s if flown_s < one.until_s]
-        faulty = _faulty(history, flown_s)
+        faulty = [] if has_stopped else _faulty(history, flown_s)
         return cls(station, row, history.gaps, lacking, has_stopped, is_empty, latest, faulty, serving)
 
     def between_flights(self, due_s: Mapping[int, float], unheard: Container[int]) -> "StationStatus":
@@ -182,6 +182,7 @@ def _faulty(history: History, flown_s: float) -> list[str]:
             continue
         flags = history.raw_flags[rows[raw.times_s[rows] >= latest_s[0]]]
         are_faulty = np.asarray(np.isin(flags, _FAULTS).all(axis=0))
+        are_faulty &= (history.raw_flags[rows] != Flag.missing).any(axis=0)  # or it is not fitted
         discards = [fix for fix in station.corrections if fix.discard and fix.covers(latest_s[-1])]
         discarded = {channel for fix in discards if fix.up_to_revision is None for channel in fix.changes}
         found += (

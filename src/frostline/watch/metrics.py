@@ -47,7 +47,7 @@ class _ViewCollector(Collector):
             yield from _of_each_probe(view)
         if view.office:
             yield from _of_the_office(view, view.office)
-        if view.known_at is not None:
+        if view.visited_at is not None or view.stations or view.losses:
             yield from _of_the_losses(view)
         if view.mesh:
             yield from _of_the_mesh(view.mesh)
