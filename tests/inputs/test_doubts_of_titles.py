@@ -118,7 +118,7 @@ def test_joined_downloads_are_refused_if_their_titles_differ_in_a_zone_or_unit(t
             assert len(read(tmp_path, download(first) + download(first, day=2), told).rows) == 4
         except UserError as error:
             assert re.search("states another (zone|unit)", str(error)) and "each part" not in str(error)
-            assert first.startswith(("Time zone: UTC-", "Temperatures in °F", "Units,F"))
+            assert first.startswith(("Time zone: UTC-", "Times in AK", "Temperatures in °F", "Units,F"))
 
 
 def test_but_not_if_they_differ_in_anything_else(tmp_path) -> None:

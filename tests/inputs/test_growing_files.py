@@ -52,6 +52,17 @@ def test_a_file_that_is_emptied_is_read_under_its_earlier_header(tmp_path, rows_
     assert any("line 2: the first column is no time" in words for words in following.said)
 
 
+@pytest.mark.parametrize("cut", [1, 2, 12, 24, 31])
+def test_a_file_that_is_emptied_within_a_line_costs_only_that_row(tmp_path, cut):
+    rows = [f"{when(hour)},-1.10,-2.20,-3.30\n" for hour in range(7)]
+    with closing((following := Following(tmp_path)).followed):
+        following.write("time,0,0.5,1\n" + "".join(rows[:3]) + rows[3][:cut])
+        following.write(rows[3][cut:], "w")
+        following.write("".join(rows[4:]))
+    assert following.profiles() == [(when(hour), True, True, True) for hour in range(7) if hour != 3]
+    assert any("line 1: " in words for words in following.said)
+
+
 @pytest.mark.parametrize("seed", range(6))
 def test_a_profile_that_is_written_line_by_line_is_one_reading(tmp_path, seed):
     rng, true = Random(seed), []
@@ -61,7 +72,8 @@ def test_a_profile_that_is_written_line_by_line_is_one_reading(tmp_path, seed):
             depths = DEPTHS[:2] if hour % 2 and rng.random() < 0.7 else DEPTHS  # the last sensor may fail
             true.append((when(hour), *(depth in depths for depth in DEPTHS)))
             for depth in depths:
-                following.write(f"{when(hour)},{depth},-1.25\n")
+                following.write(f"{when(hour)},{depth},")
+                following.write("-1.25\n")
         following.path.rename(tmp_path / "logger.csv.1")
         following.write("time,depth,temperature\n")
     assert following.profiles() == true

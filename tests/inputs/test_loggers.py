@@ -436,3 +436,10 @@ def test_a_times_own_offset_is_taken_if_its_heading_agrees(tmp_path: Path, headi
     assert read(tmp_path, f"{heading},0\n2026-08-01T06:30-08:00,1\n", depths_m=[0]) == [
         ("2026-08-01 14:30", 1)
     ]
+
+
+@pytest.mark.parametrize("make", MAKES)
+def test_no_makers_file_is_asked_for_its_unit(tmp_path: Path, make: str) -> None:
+    text, told = MAKES[make]
+    (path := tmp_path / "logger.csv").write_text(text)
+    assert len(read_logged(path, PROBE.depths_m, told).rows) == len(TRUE)

@@ -3,6 +3,8 @@
 Each value is then read exactly, at its own depth and time, or its line is named, or the file is refused.
 """
 
+import re
+from contextlib import nullcontext
 from datetime import UTC, datetime, timedelta
 from random import Random
 
@@ -67,6 +69,27 @@ def lacks_a_cell(logger, at):
     return logger.header() + logger.rows(0, at) + short + logger.rows(end)
 
 
+def lacks_a_cell_before_a_note(logger, at):
+    logger.last, note = "Batt", logger.rng.choice(["", "", "checked"])
+    rows = [f"{line}{logger.separator}\n" for line in logger.rows().splitlines()]
+    rows[at] = f"{logger.row(at, edit=lambda values: values[1:]).rstrip()}{logger.separator}{note}\n"
+    heading = "Notes" if note else logger.rng.choice(["Notes", ""])
+    return f"{logger.header().rstrip()}{logger.separator}{heading}\n" + "".join(rows)
+
+
+def its_unit_changes_under_a_lively_surface(logger, at):
+    for row, values in enumerate(logger.true.values()):
+        values[0] = round(values[0] + 3 * (row % 3), 2)
+    return its_unit_changes(logger, at)
+
+
+def its_irregular_clock_is_set_back(logger, at):
+    times = [time + timedelta(seconds=logger.rng.randrange(3)) for time in logger.times]
+    logger.times, logger.true = times, dict(zip(times, logger.true.values(), strict=True))
+    later = logger.rows(at, shift_hours=-logger.rng.randint(3, at), form="%F %T")
+    return logger.header() + logger.rows(0, at, form="%F %T") + later
+
+
 def another_header_runs_on(logger, at):
     cut = (line := logger.row(at))[: logger.rng.randrange(1, len(line))]
     header, edit = logger.rng.choice(
@@ -88,7 +111,7 @@ def its_unit_changes(logger, at):
 
 
 def its_clock_is_set_back(logger, at):
-    return logger.header() + logger.rows(0, at) + logger.rows(at, shift_hours=-logger.rng.randint(1, 3))
+    return logger.header() + logger.rows(0, at) + logger.rows(at, shift_hours=-logger.rng.randint(2, 4))
 
 
 def a_tool_adds_a_zone(logger, at):
@@ -100,6 +123,11 @@ def a_title_states_otherwise(logger, at):
         [
             ("Time zone: UTC", {"shift_hours": 9}),
             ("# times are in UTC+1", {"shift_hours": 10}),
+            ("Site: Ridge, Time zone: (UTC+00:00) Reykjavik", {"shift_hours": 9}),
+            ("Time zone: CET, Unit: C", {"shift_hours": 10}),
+            ("All times UTC", {"shift_hours": 9}),
+            ("Units: °F, Interval: 1 h", {"edit": fahrenheit}),
+            ("Ridge ground temperatures (°F) by depth", {"edit": fahrenheit}),
             ("Temperatures in °F", {"edit": fahrenheit}),
             ("Units,Fahrenheit", {"edit": fahrenheit}),
         ]
@@ -122,6 +150,9 @@ def a_number_is_cut_before_a_gap(logger, at):
 
 SPOILS = [
     lacks_a_cell,
+    lacks_a_cell_before_a_note,
+    its_unit_changes_under_a_lively_surface,
+    its_irregular_clock_is_set_back,
     another_header_runs_on,
     rows_stand_above_the_header,
     its_unit_changes,
@@ -190,11 +221,13 @@ def test_two_boreholes_are_not_taken_for_one_under_any_heading(tmp_path, heading
     assert len(read(tmp_path, text, Told(ignored=[heading])).rows) == 6
 
 
-@pytest.mark.parametrize("air", ["AT_2m", "T2M", "temperature_2m", "Temp 2 m", "T_200cm_Avg"])
+@pytest.mark.parametrize(
+    "air", ["AT_2m", "T2M", "temperature_2m", "Temp 2 m", "T_200cm_Avg", "Air (LBL: 2m)"]
+)
 @pytest.mark.parametrize("told", [Told(), Told(depths_m=(0.1, 2), in_site_file=True)])
 def test_a_length_is_a_depth_only_beside_a_word_for_the_ground(tmp_path, air, told):
     text = f"time,{air},ST_10cm\n,°C,°C\n2025-08-01T06:00Z,14.2,3.1\n"
-    with pytest.raises(UserError, match=f"`{air}` names no depth"):
+    with pytest.raises(UserError, match=re.escape(f"`{air}` names no depth")):
         read(tmp_path, text, told)
     assert read(tmp_path, text, told._replace(ignored=[air])).channels == [0.1]
 
@@ -256,3 +289,53 @@ def test_rows_within_one_second_are_named(tmp_path, form):
     found = read(tmp_path, "time,0\n" + "".join(f"{form.format(one)},1\n" for one in (0, 0.25, 0.5, 1.5)))
     assert [line for _, line, _ in found.rows] == [2, 5]
     assert [line_of(fault, tmp_path / "logger.csv") for fault in found.faults] == [3, 4]
+
+
+def hourly(cells, first="2025-01-10T00:00Z"):
+    start = datetime.fromisoformat(first)
+    return [f"{start + timedelta(hours=hour):%FT%R%z},{one}\n" for hour, one in enumerate(cells)]
+
+
+@pytest.mark.parametrize(("day", "is_refused"), [("2025-10-26", True), ("2025-01-10", False)])
+def test_one_repeated_hour_is_a_change_of_the_clock_only_when_summer_time_may_end(tmp_path, day, is_refused):
+    rows = hourly([f"-1.{hour:02}" for hour in range(12)], f"{day}T00:00+01:00")
+    text = "time,0\n" + "".join([*rows[:4], rows[3].replace("-1.", "-2."), *rows[4:]])
+    with pytest.raises(UserError, match="clock may have been set") if is_refused else nullcontext():
+        assert len(read(tmp_path, text).rows) == 13
+
+
+WAVE = [f"-1.{hour:02}" for hour in range(12)]
+SOUND = {
+    "a message": [
+        "time,0,1\n",
+        *hourly(["-1.25,-2.50"] * 5 + ["WARN,low battery,sleeping"] + ["-1.25,-2.50"] * 7),
+    ],
+    "a message of time": ["time,0\n", *hourly(["-1.25"] * 5 + ["time set,GPS"] + ["-1.25"] * 7)],
+    "a sensor's type": ["time,0.5 m (Pt100 °C)\n", *hourly(WAVE)],
+    "a room and then the ground": ["time,0.5 m (°C)\n", *hourly(["21.50"] * 6 + ["-5.60"] * 6)],
+    "a state": ["time,0,Power\n", *hourly(["-1.25,OK"] * 6 + ["-1.25,LOW"] * 6)],
+    "the air in a title": ["Air temperature in °F is in the diary\ntime,0\n", *hourly(WAVE)],
+    "downloads that overlap": ["time,0\n", *hourly(WAVE)[:3], *hourly(WAVE)[5:10], *hourly(WAVE)[2:]],
+}
+
+
+@pytest.mark.parametrize("kind", SOUND)
+def test_a_sound_file_is_not_refused_for(tmp_path, kind):
+    found = read(
+        tmp_path,
+        "".join(SOUND[kind]),
+        Told(unit="C", depths={"a message": [0, 1], "a state": None}.get(kind, [0])),
+    )
+    assert len({time for time, _, _ in found.rows}) == 12
+
+
+def test_only_the_loggers_own_serial_number_counts(tmp_path):
+    rows = hourly([f"{number},-1.25,-2.50" for number in range(1, 7)])
+    text = "Logger serial: 1234\nThermistor serial: 5678\nChain S/N 9\ntime,S/N,0,1\n" + "".join(rows)
+    assert read(tmp_path, text, Told(ignored=["S/N"])).serials == [set(), {"1234"}]
+
+
+def test_a_long_tables_rows_of_one_second_are_one_profile(tmp_path):
+    rows = (f"2025-01-10T06:00:00.{100 + 20 * depth}Z,{depth},-{depth}.25\n" for depth in range(3))
+    found = read(tmp_path, "time,depth,temperature\n" + "".join(rows))
+    assert [values for _, _, values in found.rows] == [[-0.25, -1.25, -2.25]]

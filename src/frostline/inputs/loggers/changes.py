@@ -5,10 +5,11 @@ holds for a whole file, so a file with such a change must be submitted in parts.
 """
 
 import re
-from collections import Counter
+from bisect import bisect
 from collections.abc import Sequence
-from datetime import datetime
+from datetime import datetime, timezone
 from itertools import pairwise
+from statistics import median
 
 from frostline.formats.probe import is_error_code
 from frostline.inputs.loggers.long_form import Line
@@ -18,6 +19,8 @@ Timed = Sequence[tuple[datetime, Line]]
 
 _GAP = 1.5  # times the usual interval
 _STEPS_MIN = 3  # that show a usual interval
+_ROWS_PER_STEP_BACK = 20  # at least, in a file that a logger wrote in order
+_HOUR_S = 3600
 _JUMP_MIN = 12  # degrees. The two scales differ by less only below -25 °C
 _DRIFT_MAX = 2  # °F by which a temperature may truly change from one row to the next
 _FRACTION = re.compile(r":\d\d[.,]0*[1-9]")
@@ -40,35 +43,51 @@ def lines_before_gaps(table: Table, timed: Timed) -> set[int]:
 
 
 def clock_set_back(timed: Timed) -> str:
-    """A question if the times step back into those before, and then go on past them with new values."""
-    steps = _steps_s(timed)
-    if (usual := _usual(steps)) <= 0:
+    """A question if rising times step back, and the rows then have other values than those of the same times.
+
+    One such row may be a correction, or follow a step of seconds. It counts only when summer time may end.
+    """
+    steps, times = _steps_s(timed), [time.timestamp() for time, _ in timed]
+    backs = [at for at, step in enumerate(steps, 1) if step <= 0]
+    if len(backs) > 1 + len(steps) // _ROWS_PER_STEP_BACK:
         return ""
-    times, start = [time.timestamp() for time, _ in timed], 0
-    first: dict[float, list[float | None]] = {}
-    for at, (_, line) in enumerate(timed):
-        if at and steps[at - 1] <= 0:
-            end = at
-            while end < len(steps) and steps[end] == usual and times[end] <= times[at - 1]:
-                end += 1
-            is_new = any(first.get(times[one]) != timed[one][1].values for one in range(at, end))
-            is_one_row = not steps[at - 1] and usual != 3600  # repeated, or put right by hand
-            if times[start] < times[at] and times[end] > times[at - 1] and is_new and not is_one_row:
-                return (
-                    f"its time goes back in line {line.number} and then goes on with other values, so the"
-                    f" logger's clock may have been set; {_IN_PARTS.format('zone')}"
-                )
-            start = at if times[at] < times[start] else start
-        first.setdefault(times[at], line.values)
+    starts = [0, *backs, len(times)]
+    for start, at, end in zip(starts, backs, starts[2:], strict=False):
+        if not (usual := _usual(steps[max(start, at - 1 - _ROWS_PER_STEP_BACK) : at - 1])):
+            continue
+        differ = []
+        for later in range(at, bisect(times, times[at - 1] + usual / 2, at, end)):
+            near = bisect(times, times[later] - usual / 2, start, at)
+            if near < at and times[near] < times[later] + usual / 2:
+                differ.append(timed[near][1].values != timed[later][1].values)
+        least = 1 if usual >= _HOUR_S / 2 and end > at + 1 and _may_end_summer_time(timed[at][0]) else 2
+        if sum(differ) >= least and 2 * sum(differ) > len(differ):
+            return (
+                f"its time goes back in line {timed[at][1].number} and then goes on with other values, so the"
+                f" logger's clock may have been set; {_IN_PARTS.format('zone if it has changed')}"
+            )
     return ""
 
 
-def unit_changed(timed: Timed) -> str:
-    """A question if all the temperatures jump, and stay, just as a change between °C and °F makes them."""
+def _may_end_summer_time(time: datetime) -> bool:
+    """Whether a time is early on a Sunday of a season in which some country's clocks go back."""
+    return (
+        isinstance(time.tzinfo, timezone)
+        and time.isoweekday() == 7
+        and time.hour <= 3
+        and time.month in (3, 4, 10, 11)
+    )
+
+
+def unit_changed(timed: Timed, least: int) -> str:
+    """A question if most temperatures jump, and stay, just as a change between °C and °F makes them.
+
+    It takes at `least` so many columns.
+    """
     rows = [line for _, line in timed]
     for at, line in enumerate(rows[2:], 2):
-        if _is_converted(rows[at - 1], line) and all(
-            _is_converted(before, after) for before in rows[at - 2 : at] for after in rows[at : at + 2]
+        if _is_converted(rows[at - 1], line, least) and all(
+            _is_converted(before, after, least) for before in rows[at - 2 : at] for after in rows[at : at + 2]
         ):
             return (
                 f"its values jump in line {line.number} as if the unit changed between °C and °F, so"
@@ -88,15 +107,24 @@ def too_close(timed: Timed) -> dict[int, str]:
     }
 
 
-def _is_converted(before: Line, after: Line) -> bool:
-    directions = set()
-    for old, new in zip(before.values, after.values, strict=True):
-        if old is None or new is None or is_error_code(min(old, new)):
-            continue
-        if abs(new - old) < _JUMP_MIN or abs(min(old, new) * 1.8 + 32 - max(old, new)) > _DRIFT_MAX:
-            return False
-        directions.add(new > old)
-    return len(directions) == 1
+def _is_converted(before: Line, after: Line, least: int) -> bool:
+    both = [
+        (old, new)
+        for old, new in zip(before.values, after.values, strict=True)
+        if old is not None and new is not None
+    ]
+    jumps = [
+        (old, new) for old, new in both if abs(new - old) >= _JUMP_MIN and not is_error_code(min(old, new))
+    ]
+    if len(jumps) < least:
+        return False
+    measured = sum(not is_error_code(min(one)) for one in both)
+    for sign in 1, -1:
+        misses = [abs(low * 1.8 + 32 - high) for low, high in (one[::sign] for one in jumps)]
+        fitting, closely = (sum(one <= limit for one in misses) for limit in (_DRIFT_MAX, _DRIFT_MAX / 10))
+        if fitting >= least and (2 * fitting > measured or 2 * closely == measured == len(jumps)):
+            return True
+    return False
 
 
 def _steps_s(timed: Timed) -> list[float]:
@@ -104,6 +132,7 @@ def _steps_s(timed: Timed) -> list[float]:
 
 
 def _usual(steps: Sequence[float]) -> float:
-    """The step that most rows have, or 0 if they keep no interval."""
-    [(step, count)] = Counter(steps).most_common(1) or [(0.0, 0)]
+    """The step that most rows have, to within a tenth, or 0 if they keep no interval."""
+    step = median(steps or [0])
+    count = sum(abs(one - step) <= abs(step) / 10 for one in steps)
     return step if count >= _STEPS_MIN and 2 * count > len(steps) else 0.0

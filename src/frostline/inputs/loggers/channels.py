@@ -271,6 +271,13 @@ def temperature_units(
                 " check that this is the right table, or leave that column out"
             )
             return [None] * len(channels)
+        if (
+            told.unit
+            and len(its) > 1
+            and (other := its.keys() & TEMPERATURES - {told.unit})
+            and told.unit not in its
+        ):
+            questions.append(f"`{one.name:.60}` is in {min(other)}, so correct {told.option('unit')}")
         if len(both := sorted(its.keys() & TEMPERATURES)) > 1:
             questions.append(f"`{one.name:.60}` has the units {' and '.join(both)}, so correct the wrong one")
             return [None] * len(channels)

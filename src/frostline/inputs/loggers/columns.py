@@ -21,6 +21,9 @@ _DEPTH = re.compile(
 _BARE_DEPTH = re.compile(r"-?(\d*[.,])?\d+(e[-+]\d+)?")
 _DEPTH_CHARACTERS_MAX = 80  # of a heading that states one. Longer text would make `_DEPTH` slow
 _OF_THE_GROUND = re.compile(r"soil|ground|depth|(?<![a-z])(t[sg]|[sg]t)(?![a-z])")
+_OF_THE_AIR = re.compile(
+    r"(?<![a-z])(air|ambient|luft|snow|water)"
+)  # as a HOBO's heading may say beside its label
 _OF_ANY_TEMPERATURE = re.compile(r"temp|(?<![a-z])a?t")
 _LABEL = re.compile(r"LBL: ([^,)]*(?:,\d+[^,)]*)?)")  # HOBO's
 _OF_DEPTHS = re.compile(r"(?:depth|tiefe|profondeur)[sn]?(.*)", re.IGNORECASE)
@@ -93,7 +96,8 @@ def may_be_a_height(heading: str) -> bool:
     for the ground.
     """
     text = _words_of_a_depth(heading)
-    return bool(_OF_ANY_TEMPERATURE.search(text)) and not _OF_THE_GROUND.search(text)
+    is_unplaced = _OF_ANY_TEMPERATURE.search(text) or _OF_THE_AIR.search(heading.lower())
+    return bool(is_unplaced) and not _OF_THE_GROUND.search(text)
 
 
 def _words_of_a_depth(heading: str) -> str:

@@ -32,6 +32,11 @@ def name_lines(numbers: Iterable[int]) -> str:
     return f"line {named}" if named.isdecimal() else f"lines {named}"
 
 
+def begins_whole(line: str) -> bool:
+    """Whether a line cannot be the end of a row whose date has lost its first digits."""
+    return not line or bool(_WHOLE_START.match(line))
+
+
 def without_zeros(lines: Sequence[str], broken: dict[int, str]) -> list[str]:
     """The lines without the zero bytes that a memory card leaves where it lost data.
 
@@ -41,7 +46,7 @@ def without_zeros(lines: Sequence[str], broken: dict[int, str]) -> list[str]:
     for at, line in enumerate(lines):
         if "\0" in line:
             kept[at] = rest = line.lstrip("\0")
-            if rest and ("\0" in rest or not _WHOLE_START.match(rest)):
+            if rest and ("\0" in rest or not begins_whole(rest)):
                 text, kept[at] = re.sub("\0+", " ", rest).strip(), ""
                 broken[at + 1] = (
                     f"zero bytes show that {text!r:.80} may be cut; if it is whole, take them out"

@@ -17,6 +17,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from frostline.errors import UserError
+from frostline.inputs.loggers.cuts import begins_whole
 from frostline.inputs.loggers.profiles import Logged, LoggedRow, line_of
 from frostline.inputs.loggers.table import begins_with_a_row, excerpts, head_of, lines_in
 
@@ -213,7 +214,7 @@ class Followed:
         for other in self._held if not mark else ():
             if other.latest_s and other.is_read and _goes_on(other.lines, lines):
                 before, part.said, part.latest_s = other.lines, other.said, other.latest_s
-                part.named = other.named
+                part.named, part.waiting = other.named, other.waiting
         part.lines, part.version = lines, version
         rows = self._rows_of(part, before) if any(lines) else []
         part.latest_s = max([part.latest_s, *(row.time.timestamp() for row in rows)])
@@ -275,19 +276,24 @@ class Followed:
         read under the header of the one before.
         """
         try:
-            logged = self._added_in(before, part.lines) or self._read(self._path, part.lines)
+            logged = self._added_in(before, part.lines, part) or self._read(self._path, part.lines)
         except UserError:
             if not (self._head and begins_with_a_row(part.lines)):
                 raise
             earlier, lines = self._head + before, self._head + part.lines
-            logged = self._added_in(earlier, lines) or self._read(self._path, lines)
+            if not begins_whole(first := part.lines[0].lstrip("\0")):
+                lines[len(self._head)] = ""
+                self._tell_once(
+                    part, f"{self._path}: line 1: {first!r:.80} may be only the end of a row. It is left out"
+                )
+            logged = self._added_in(earlier, lines, part) or self._read(self._path, lines)
             self._tell_once(part, f"{self._path} has no header now, so it is read under its earlier one")
             return logged, len(self._head)
         if logged.rows and not part.latest_s:
             self._head = head_of(self._path, part.lines)
         return logged, 0
 
-    def _added_in(self, before: list[str], lines: list[str]) -> Logged | None:
+    def _added_in(self, before: list[str], lines: list[str], part: Part) -> Logged | None:
         """Just the new rows. None if it takes the whole file, since they need a word."""
         with suppress(UserError):
             if both := excerpts(before, lines):
@@ -297,7 +303,7 @@ class Followed:
                     for one in (old, new)
                 ]
                 if said[0] == said[1] and old.rows:
-                    known = {row.payload for row in old.rows if row.time != old.unfinished}
+                    known = {row.payload for row in old.rows} - {row.payload for row in part.waiting}
                     rows = [row for row in new.rows if row.payload not in known]
                     return new._replace(rows=rows, faults=[], notes=[])
         return None

@@ -25,6 +25,10 @@ _OF_A_NAME = re.compile(
 )
 _OF_UNITS = re.compile(r"(\w+[ _])?units?")
 _OF_THE_VALUES_UNIT = re.compile(r"((temp(erature)?|value)[ _]?)?units?")
+_OF_A_STATE = re.compile(
+    r"ok(ay)?|good|normal|valid|pass(ed)?|on|off|true|false|yes|no|low|full|charging|idle|winter",
+    re.IGNORECASE,
+)
 _OF_A_ZONE = re.compile(r"(utc|gmt|tz)[ _]?offset|time[ _]?zone|tz")
 
 
@@ -104,11 +108,13 @@ class Labels:
 
 
 def _are_names(cells: list[str]) -> bool:
-    """Whether these words may name boreholes: they repeat, and are not single letters that come and go."""
+    """Whether these words may name boreholes: they repeat, and are no states or single letters."""
     names = set(cells)
     is_in_blocks = len(list(groupby(cells))) == len(names)
     is_dated = any(begins_as_a_date(one) or CLOCK.match(one) for one in cells[:1])
-    return len(names) < len(cells) and (is_in_blocks or max(map(len, names)) > 1) and not is_dated
+    are_states = any(map(_OF_A_STATE.fullmatch, names))
+    may_be_names = is_in_blocks or max(map(len, names)) > 1
+    return len(names) < len(cells) and may_be_names and not (is_dated or are_states)
 
 
 def _is_of_a_zone(heading: str, cell: str) -> bool:

@@ -4,7 +4,8 @@ Each row is given back or is named as left out, and so is each column. If anythi
 back, and one message asks every question.
 """
 
-from collections.abc import Sequence
+import re
+from collections.abc import Iterable, Sequence
 from datetime import UTC, datetime, tzinfo
 from itertools import groupby
 from pathlib import Path
@@ -34,12 +35,13 @@ from frostline.inputs.loggers.times import (
     read_times,
 )
 from frostline.inputs.loggers.titles import ask_about_parts
-from frostline.inputs.loggers.units import CONVERTED_DECIMALS, celsius, without_degrees
+from frostline.inputs.loggers.units import CONVERTED_DECIMALS, celsius, has_degrees, without_degrees
 from frostline.inputs.loggers.zones import contradicts, is_in, may_be_offset, mentioned_in, stated_in
 from frostline.inputs.tables import Record, doubt_of_thousands, number_in
 from frostline.inputs.text import read_text
 
 _DAYS_MAX = 100_000  # that a spreadsheet counts, from 1900
+_FRACTION = re.compile(r"(?<=:\d\d:\d\d)[.,]\d+")
 _RECENT_PROFILES = 100  # after so many without a depth, its sensor is no longer waited for
 _UNIT_NAMES: dict[str | None, str] = {"C": "°C", "F": "°F", "K": "kelvin"}
 _HOW_ZONED = (
@@ -122,7 +124,10 @@ class _Reader:
         timed = [(time, line) for time, line in timed if line.number not in self._faults]
         table.require_one_header(self._faults)
         self._check_the_titles(timed)
-        self._questions += filter(None, [clock_set_back(timed), unit_changed(timed) * any(self._units)])
+        # One column is too little to doubt a unit that the file states.
+        is_stated = bool(table.below) or any(has_degrees(table.headings[at]) for at in self._places)
+        of_the_unit = unit_changed(timed, 1 + is_stated) if any(self._units) else ""
+        self._questions += filter(None, ["" if self._long else clock_set_back(timed), of_the_unit])
         faults = [f"{table.path}: line {line}: {self._faults[line]}" for line in sorted(self._faults)]
         if self._questions:
             fault = next(iter(faults), "").removeprefix(f"{table.path}: ")
@@ -151,10 +156,16 @@ class _Reader:
         """Whether a long table ends in a profile with fewer rows than a recent one, or than its depths."""
         if not self._long:
             return False
-        times = [time_in(cells, self._times) for _, cells in self._rows]
+        rows = (cells for line, cells in self._rows if not (self._is_cut and line == self._table.unended))
+        times = [self._time_in(cells) for cells in rows]
         sizes = [len(list(its)) for _, its in groupby(times)]
         expected = max(sizes[-_RECENT_PROFILES:-1], default=len(self._told.by_heading or self._told.depths_m))
         return times[-1] == last.time and times.count(last.time) == sizes[-1] < expected
+
+    def _time_in(self, cells: list[str]) -> str:
+        """A row's time as text. The rows of a long table's profile may differ by fractions of a second."""
+        time = time_in(cells, self._times)
+        return _FRACTION.sub("", time) if self._long else time
 
     def _sound_lines(self, lines: list[Line]) -> list[Line]:
         return [one for one in lines if one.number not in self._faults]
@@ -163,9 +174,10 @@ class _Reader:
         """Add a question for a title or remark that states another zone or unit than the rows are read in."""
         texts = [*self._table.other_text(), *(self._table.lines[line - 1] for line in self._faults)]
         mend = "so correct the description, or that line if it is wrong"
-        for text, zone in zones_stated(texts):
-            if other := next((time for time, _ in timed if not is_in(time, zone)), None):
-                self._questions.append(f"{text!r:.80} states another zone than {other.tzinfo}, {mend}")
+        for text, words in zones_stated(dict.fromkeys(texts)):
+            for zone, times in _by_zone(time for time, _ in timed).items():
+                if contradicts(words, zone, times, is_all_year=False):
+                    self._questions.append(f"{text!r:.80} states another zone than {zone}, {mend}")
         for text, unit in units_stated(texts):
             if others := set(self._units) - {unit, None} if unit not in self._units else None:
                 self._questions.append(f"{text!r:.80} states another unit than {others.pop()}, {mend}")
@@ -194,6 +206,7 @@ class _Reader:
                 len(cells) < least
                 or (len(cells) < width and table.is_daily(len(cells) - 1))
                 or any(cells[width:])
+                or (line != table.unended and table.seems_shifted(cells))
                 or any(any(cells[at : at + 1]) for at in unheaded)
             ):
                 self._faults[line] = f"{len(cells)} values; give one for each of {named(table.names):.600}"
@@ -265,7 +278,7 @@ class _Reader:
                 elif grouping and value and (doubt := doubt_of_thousands(cell, value, grouping)):
                     self._faults[line] = f"`{table.names[at]:.50}` {doubt}"
             if not (self._long and line in self._faults):
-                lines.append(Line(line, time_in(cells, times), values))
+                lines.append(Line(line, self._time_in(cells), values))
         return lines
 
     def _timed(self, lines: list[Line]) -> list[tuple[datetime, Line]]:
@@ -354,10 +367,7 @@ class _Reader:
     def _check_the_offsets(self, places: Sequence[int], times: Sequence[datetime]) -> None:
         """Add a question if the offsets that these times were written with contradict any other zone."""
         told, words = self._told, self._words_of_the_zone(places)
-        by_offset: dict[tzinfo, list[datetime]] = {}
-        for time in times:
-            by_offset.setdefault(time.tzinfo or UTC, []).append(time)
-        for offset, its in by_offset.items():
+        for offset, its in _by_zone(times).items():
             mend = "If the times' own offsets are wrong, take them out"
             if told.zone and (other := next((one for one in its if not is_in(one, told.zone)), None)):
                 self._questions.append(
@@ -464,6 +474,13 @@ class _Reader:
             "time_column": [OPEN] if self._is_time_open else [table.names[at] for at in self._times],
             "unit": None if told.field_units else unit,
         } | self._keys
+
+
+def _by_zone(times: Iterable[datetime]) -> dict[tzinfo, list[datetime]]:
+    found: dict[tzinfo, list[datetime]] = {}
+    for time in times:
+        found.setdefault(time.tzinfo or UTC, []).append(time)
+    return found
 
 
 def _zone_beside(path: Path) -> list[str]:

@@ -5,31 +5,29 @@ A statement in a title never answers a question, but it must agree with how the 
 
 import re
 from collections.abc import Container, Iterable, Iterator, Sequence
-from datetime import tzinfo
 
 from frostline.inputs.loggers.table import Table
-from frostline.inputs.loggers.units import TEMPERATURES, unit_spelt
-from frostline.inputs.loggers.zones import zone_named
+from frostline.inputs.loggers.units import TEMPERATURES, degrees_in, unit_spelt
 
-_START = r"(?:^|(?<=[\d#;<\"]))\W*"  # of a line, of a clause, or of a title that ran on from a cut row
 _ZONE = re.compile(
-    rf"{_START}(?:(?:all|logger) )?"
-    r"(?:time[ _]?zone|tz|(?:utc|gmt)[ _]offset|time(?:stamp)?s? (?:are |is )?in)"
-    r"[\s:=,;\"]+(?P<zone>[^,;\"<>()]+)\W*(?:\(.*\)\W*)?$",
+    r"(?<![a-z])(?:time[ _]?zone(?: \((?:utc|gmt)\))?+|tz|(?:utc|gmt)[ _]offset"
+    r"|all times|time(?:stamp)?s? (?:are|is|in))"
+    r"(?![a-z])[\s:=,;\"]*(?P<zone>(?:[^,;\"]|, ?(?=[-+]\d+(?![\d.])))+)",
     re.IGNORECASE,
 )
 _UNIT = re.compile(
-    rf"{_START}(?:(?:all|ground|soil) )*(?:temp(?:erature)?s?|values|data|units?)(?: units?)?"
-    r"(?: (?:are |is )?in |[\s:=,;\"(\[]+)(?P<unit>[^,;\"<>()\[\]]+)[^\w;]*(?:;|$)",
+    r"(?<![a-z])(?P<of>[a-z]+ )?(?:temp(?:erature)?s?|values|data|units?)(?![a-z])(?: units?| scale)?"
+    r"(?: (?:are |is )?in |[\s:=,;\"(\[]+)(?P<unit>[^,;\"<>()\[\]]+)",
     re.IGNORECASE,
 )
+_OF_SOMETHING_ELSE = re.compile(r"(air|ambient|dew|point|water|panel|internal|room|display) ", re.IGNORECASE)
 _SERIAL = re.compile(
     r"""TOA5"?(?P<mark>[,;\t])(?:"[^"]*"|[^",;\t]*)(?P=mark)[^,;\t]*(?P=mark)"?(?P<campbell>\w+)
     | \bLGR\ S/N:\ (?P<hobo>\w+)
     | (?i:logger):\ [\#$](?P<geoprecision>\w+)
     | \A\W{0,2}RBR\ \S+\ +[\d.]+\ +(?P<rbr>\d+)  # after the model and its firmware
-    | (?i:(?<![a-z])(?:sen|sensor|probe|cable|string)\W*(?:serial|s/n))  # is not the logger's
-    | (?i:(?<![a-z])(?:serial(?:[ _](?:number|no\.?))?|s/n))[\s:=#,;"]+(?P<title>[A-Za-z]*\d[\w-]*)
+    | (?i:(?:(?<![a-z])(?<![a-z][ _])|logger[ _]|instrument[ _]|device[ _])  # and not a sensor's
+      (?:serial(?:[ _](?:number|no\.?))?|s/n))[\s:=#,;"]+(?P<title>[A-Za-z]*\d[\w-]*)
     """,
     re.VERBOSE,
 )
@@ -38,21 +36,20 @@ _HEADS_SERIALS = re.compile(r"(logger[ _]?)?(serial([ _]?(number|no\.?))?|s/?n)"
 _TITLE_CHARACTERS_MAX = 1000
 
 
-def zones_stated(texts: Iterable[str]) -> Iterator[tuple[str, tzinfo]]:
-    """Each text such as `Time zone: UTC-9`, with its zone."""
+def zones_stated(texts: Iterable[str]) -> Iterator[tuple[str, str]]:
+    """Each text such as `Time zone: UTC-9`, with its words for the zone."""
     for text in texts:
-        if len(text) <= _TITLE_CHARACTERS_MAX and (found := _ZONE.search(text)):
-            words = found["zone"].strip(" .")
-            if zone := zone_named(words) or (words[0] in "+-" and zone_named(f"UTC{words}")):
-                yield text, zone
+        for found in _ZONE.finditer(text[:_TITLE_CHARACTERS_MAX]):
+            yield text, found["zone"].strip(" .")
 
 
 def units_stated(texts: Iterable[str]) -> Iterator[tuple[str, str]]:
     """Each text such as `Temperatures in °F`, with its unit."""
     for text in texts:
-        for found in _UNIT.finditer(text) if len(text) <= _TITLE_CHARACTERS_MAX else ():
-            if (unit := unit_spelt(found["unit"].strip(" ."))) in TEMPERATURES:
-                yield text, unit
+        for found in _UNIT.finditer(text[:_TITLE_CHARACTERS_MAX]):
+            units = degrees_in(found["unit"]) or {unit_spelt(found["unit"].strip(" ."))} & TEMPERATURES
+            if len(units) == 1 and not _OF_SOMETHING_ELSE.match(found["of"] or ""):
+                yield text, units.pop()
 
 
 def serials_of(table: Table, places: Sequence[int], faulty: Container[int]) -> list[set[str]]:
@@ -69,7 +66,8 @@ def serials_of(table: Table, places: Sequence[int], faulty: Container[int]) -> l
     others = serials_in(texts)
     for at, heading in enumerate(table.headings):
         if _HEADS_SERIALS.fullmatch(heading) and len(places) > 1:
-            others |= {plain(cell) for line, row in table.rows if line in rows for cell in row[at : at + 1]}
+            cells = [plain(cell) for line, row in table.rows if line in rows for cell in row[at : at + 1]]
+            others |= set(cells if 2 * len(set(cells)) <= len(cells) else ())  # or it counts the rows
     return [headed - {""}, others - {""}]
 
 

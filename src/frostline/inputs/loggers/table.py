@@ -10,6 +10,7 @@ import re
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
+from functools import cached_property
 from itertools import chain, islice, takewhile
 from pathlib import Path
 from statistics import mode
@@ -20,13 +21,15 @@ from frostline.inputs.loggers.columns import is_missing, is_of_notes, value_in
 from frostline.inputs.loggers.cuts import without_open_quotes, without_run_ons, without_zeros
 from frostline.inputs.loggers.description import bare, named
 from frostline.inputs.loggers.times import begins_as_a_date
-from frostline.inputs.loggers.units import is_a_unit
+from frostline.inputs.loggers.units import has_degrees, is_a_unit
 from frostline.inputs.tables import TITLE_ROWS_MAX, Record, grouping_mark, number_in, records_of, separator_of
 from frostline.inputs.text import read_lines
 
 HEADER = "`time` and then depths in metres, each deeper than the last, such as time,0,0.2,0.5"
 OF_TIME = re.compile(r"time(?!.?zone)|(?<![a-z])date|stamp|zeit|datum|heure|fecha|дата|время", re.IGNORECASE)
 
+_ENDS_AS_A_TIME = re.compile(rf"({OF_TIME.pattern})\w*\W*([(\[].*|UTC.*|GMT.*)?$", re.IGNORECASE)
+_RUNS_ON = re.compile(r"[-\d][-\d.,:/ T]*\"*[^\W\d]{2,}")  # a cut cell, and then a heading
 _LINES_MAX = 600_000  # a survey's ten years, at a row every ten minutes
 _EXCERPT_LINES = 2 * TITLE_ROWS_MAX
 _SAMPLED_LINES = 100
@@ -106,6 +109,27 @@ class Table:
         is_a_note = is_of_notes(self.headings[at]) or (has_words and 2 * len(cells) < len(self.rows))
         return is_a_note and not has_numbers
 
+    def seems_shifted(self, cells: list[str]) -> bool:
+        """Whether a row that ends early has its note, or its empty last cell, in the place of a number."""
+        if (last := cells[-1]) and (len(cells) >= len(self.headings) or value_in(last) is not None):
+            return False
+        if last:
+            return not is_missing(last) and len(cells) - 1 in self._of_numbers
+        return len(cells) < self._padded_width
+
+    @cached_property
+    def _of_numbers(self) -> set[int]:
+        return {
+            at for at in range(len(self.headings)) if self.mostly(at, lambda one: value_in(one) is not None)
+        }
+
+    @cached_property
+    def _padded_width(self) -> int:
+        """How many cells a row has if the logger writes its empty last cells, or else 0."""
+        counts = Counter(len(cells) for _, cells in self.rows if not cells[-1])
+        least = max(len(self.rows) / 5, 2)  # since a row that ran on into another is longer too
+        return max((width for width, count in counts.items() if count >= least), default=0)
+
     def is_daily(self, at: int) -> bool:
         """Whether a column is of GeoPrecision's housekeeping, of which a row has all or none."""
         return bool(re.match("#?HK-", self.headings[at], re.IGNORECASE))
@@ -122,9 +146,16 @@ class Table:
             cells = self._cells_in(text)
             if not re.match(r"\W*\d", text) and not any(map(begins_as_a_date, cells)):
                 continue  # a message, which `_rows` has judged
-            words = [value_in(one) is None and not is_missing(one) for one in cells]
-            starts = [at for at, cell in enumerate(cells) if own and own in cell] + _worded_as_times(cells)
-            is_worded = len(cells) > len(self.headings) and all(words[-len(known) - 1 :])
+            tail = cells[-len(known) :]
+            has_words = len(cells) > len(self.headings) and all(one and value_in(one) is None for one in tail)
+            is_worded = has_words and (
+                any(map(_RUNS_ON.match, cells[-len(self.headings) :])) or any(map(has_degrees, tail))
+            )
+            starts = (
+                at
+                for at, one in enumerate(cells)
+                if (own and one.endswith(own)) or _ENDS_AS_A_TIME.search(one)
+            )
             is_headed = any(len(cells) - at > len(known) for at in starts)
             is_the_same = cells[-len(known) :] == known and "".join(cells[: -len(known)]).endswith(own)
             if (is_headed or (is_worded and known[1:])) and not is_the_same:
@@ -172,8 +203,9 @@ def head_of(path: Path, lines: list[str]) -> list[str]:
 
 
 def begins_with_a_row(lines: list[str]) -> bool:
-    first = next(filter(None, (line.lstrip("\0") for line in lines)), "")
-    return any(is_a_date(cell.strip(' "')) for cell in re.split("[,;\t]", first))
+    """Whether a file's first line is a row, or its second is, since the first may be the end of one."""
+    firsts = islice(filter(None, (line.lstrip("\0") for line in lines)), 2)
+    return any(is_a_date(cell.strip(' "')) for line in firsts for cell in re.split("[,;\t]", line))
 
 
 def read_table(path: Path, lines: list[str] | None = None, time_headings: Sequence[str] = ()) -> Table:

@@ -34,6 +34,7 @@ _DEGREES = re.compile(
     re.IGNORECASE,
 )
 _LETTER = re.compile(r"[(\[][cfkCFK][)\]]|(?<=[_ ])[CFK](?=$|[_ ])")
+_FACTOR = re.compile(r"[*/x×]? ?(0?[.,]0*1|(1/)?10+|10\^?-\d|1e-?\d|16) ?[*x×]?")  # by which a unit is scaled
 _BRACKETS = re.compile(r"[(\[]([^()\[\]]*)[)\]]")
 _NO_UNIT = re.compile(  # how a value was processed, a sensor's number, or its depth
     r"(?<!/)\b(avg|average|mean|smp|sample|min|max|tot|total|std|raw)\b\.?|#\d+"
@@ -55,8 +56,18 @@ def is_a_unit(text: str) -> bool:
 
 def is_no_temperature(text: str) -> bool:
     """Whether a stated unit is of another quantity, or counts steps of a degree, as `0.1 °C` does."""
-    is_scaled = _DEGREES.search(text) and re.search(r"\d", text)
+    is_scaled = has_degrees(text) and _FACTOR.fullmatch(_DEGREES.sub("", text).strip(" ()[]"))
     return bool(is_scaled) or (is_a_unit(text) and unit_spelt(text) not in TEMPERATURES)
+
+
+def has_degrees(text: str) -> bool:
+    return bool(_DEGREES.search(text))
+
+
+def degrees_in(text: str) -> set[str]:
+    """The units of temperature that a text names, but for those that follow a number."""
+    found = (one for one in _DEGREES.finditer(text) if not text[: one.start()].rstrip()[-1:].isdecimal())
+    return {unit_spelt(one[0]) for one in found} & TEMPERATURES
 
 
 def without_degrees(heading: str) -> str:

@@ -81,7 +81,9 @@ def contradicts(heading: str, zone: tzinfo, times: Sequence[datetime], is_all_ye
         else:
             offsets = offsets.union(*(_abbreviations()[one] for one in words))
         winter = (time.utcoffset() or timedelta()) - (time.dst() or timedelta())
-        if not is_all_year:  # an offset alone does not show whether it is of summer time
+        if not is_all_year and isinstance(
+            zone, timezone
+        ):  # an offset alone does not show whether it is of summer time
             winter -= timedelta(hours=1)
         if time.utcoffset() not in offsets and not (follows_summer and winter in offsets):
             return True
