@@ -499,3 +499,108 @@ One decision stands behind several of these: [what may free room](../what-may-fr
 - [S73: a held reading with a flipped bit stayed pending after its seal](s73-a-flipped-bit-hides-a-late-seal.md)
 - [Leads on flights and verdicts](../leads-flights.md)
 - [A mote that was `current` turned `behind` with no new fault](late-record-of-a-visit.md)
+
+## Since release 0.6.0
+- [A95: readings that came late got false bounds](a95-late-readings-got-false-bounds.md)
+- [A96: lost evidence looked like a sound clock](a96-lost-evidence-looked-sound.md)
+- [A97: a merge bounded an undated flight by an earlier one](a97-undated-flight-in-a-merge.md)
+- [A98: an added mote was allowed the drift since hour 0](a98-drift-since-hour-0.md)
+- [A99: a boot's first readings were lost and named nowhere](a99-first-256-readings.md)
+- [A100: motes were told "fetched" of rows that were only in SQLite's log](a100-fetched-while-only-in-the-log.md)
+- [A101: a flight with an old archive let motes erase](a101-an-old-archive-let-motes-erase.md)
+- [A102: the deadline moved past held readings](a102-held-pages-pass-the-deadline.md)
+- [A103: `fly` said that nothing seals, and exited 0](a103-a-stoppage-was-only-printed.md)
+- [A104: a flight over a third of the motes passed for one over all](a104-a-part-passed-for-all.md)
+- [A105: with several teams, an hour can be falsely `complete`](a105-a-visit-hides-a-roll-call.md)
+- [A106: a `current` mote turned `behind` with no new fault](a106-a-cleared-boot-is-judged-again.md)
+- [A107: restarts in turn leave hours `unconfirmed` if the loggers are slow](a107-restarts-between-two-loggings.md)
+- [A110: an archive that missed a flight got no warning](a110-no-warning-after-a-missed-flight.md)
+- [A111: a damaged log rolled the archive back, and the check called it whole](a111-a-damaged-log-passes-the-check.md)
+- [A112: a flight with an old archive found a clock wrong, and marked no reading](a112-an-old-archive-marks-no-time.md)
+- [A112: a flight with an old archive marked no wrong clock](a112-old-archive-noted-no-wrong-clock.md)
+- [A113: the newest archive lost its verdicts when it turned up after a recovery](a113-verdicts-lost-after-a-recovery.md)
+- [A114: an old hole turned a lasting verdict undecodable](a114-an-old-hole-undoes-a-verdict.md)
+- [A115: after a recovery, a routine flight with a stale copy makes the merge a false conflict](a115-a-stale-copy-forks-a-recovered-archive.md)
+- [A116: after a recovery, one team's roll call makes the merge a false conflict](a116-a-lost-roster-outlasts-the-recovery.md)
+- [A117: a merge while a new key waits stops the change, and later merges make up a missed flight](a117-a-merge-while-a-key-waits.md)
+- [A118: a sortie before the last did not warn of an old archive](a118-an-early-sortie-does-not-warn.md)
+- [A pause or an outage put off the warning that nothing seals](m60-a-pause-hid-a-stall.md)
+- [M62: a mote went back to a wrong clock with no mark](m62-a-setting-that-no-flash-took.md)
+- [M63: a mote missed or forgot a step of its clock](m63-steps-that-were-missed.md)
+- [M65: a restart forgot the refusals past the first thousand](m65-refusals-of-a-burst.md)
+- [M66: the time of two boards with one address was not named](m66-two-boards-of-one-address.md)
+- [A rollback undid a longer window, and sealed readings were lost](m67-a-window-lost-in-a-rollback.md)
+- [A fast clock under a load over k erased shares of the window](m68-a-fast-clock-under-load.md)
+- [A reading that the mote had struck out was called sealed](m69-a-struck-reading-called-sealed.md)
+- [An erased reading stayed held for good](m70-held-for-good.md)
+- [A full source hid that nothing seals](m71-a-full-source-hid-a-stall.md)
+- [Each question read the whole file of fates](m72-each-question-read-the-file.md)
+- [A mote refused every reading after an upgrade from 0.5.0](m73-boards-after-an-upgrade.md)
+- [Failed syncs cost segments of a sound flash](m74-a-probe-made-a-hole.md)
+- [Two motes that lacked the new key reported no trouble](m75-two-motes-with-an-old-key.md)
+- [A flight that met one mote undid the guard of a lost window](m80-a-short-flight-freed-pages.md)
+- [M80: a visit to one mote let all the others erase pages that were still owed](m80-a-short-flight-frees-owed-pages.md)
+- [A first image that was put back was sure of the first window](m81-a-first-image-again.md)
+- [M81: motes with their first flash image again erased pages that were still owed](m81-a-first-image-trusts-its-window.md)
+- [O1: a flight took the mark off a time that the office had proved wrong](o1-flight-removed-the-offices-doubt.md)
+- [O2: a backup of the stopped office lacked its readings](o2-backup-lacked-the-readings.md)
+- [O3: a left-over log spoilt a restored backup of the office's file](o3-stale-log-over-a-backup.md)
+- [O4: one bad page hid most of the office's readings](o4-one-page-hid-the-readings.md)
+- [O5: a merge passed over the office's file](o5-merge-passed-over-the-office.md)
+- [O6: old news passed for new](o6-old-news.md)
+- [O7: a landslide raised no alarm, and a return raised a false one](o7-landslides-and-false-alarms.md)
+- [O8: an alarm never ended if its motes returned in parts](o8-alarms-that-never-end.md)
+- [O9: idle connections locked the gateways out](o9-idle-connections.md)
+- [O10: another survey's credential was taken](o10-another-surveys-credential.md)
+- [O11: InfluxDB's values and flags disagreed](o11-influx-value-and-flag.md)
+- [O12: one refused message held up all later ones](o12-one-refusal-stopped-the-queue.md)
+- [O13: a fault of a gateway's disk stopped its mote or its calls](o13-the-gateways-disk.md)
+- [O14: a slow uplink never got through](o14-a-slow-uplink.md)
+- [O15: an upload was stored after its gateway was withdrawn](o15-upload-after-withdraw.md)
+- [O16: readings that no gateway brings, and a published time that stays wrong](o16-what-no-gateway-brings.md)
+- [O20: a split mesh looks well if each side has a gateway](o20-a-split-with-two-gateways.md)
+- [O21: a merge into a new folder left the running office behind](o21-merge-left-the-office-behind.md)
+- [O22: a gateway loses waiting readings and tells nobody](o22-a-gateway-forgets-a-loss.md)
+- [O23: the alarm of a full disk did not wait for its destination](o23-full-disk-alarm-did-not-wait.md)
+- [O24: a missing `--ca-file` stopped the office](o24-missing-authorities.md)
+- [O25: an impossible time was published as sound](o25-impossible-time-published.md)
+- [O26: unread rows were published as a borehole's](o26-unread-rows-under-a-stations-name.md)
+- [O27: readings stay on a limited gateway if the network forgets idle connections](o27-idle-connections-starve-the-uplink.md)
+- [O28: one urgent sensor keeps other readings on a limited gateway](o28-urgent-readings-starve-the-uplink.md)
+- [S81: an urgent sensor behind a poor link stopped a whole site's seals](s81-an-urgent-sensor-behind-a-poor-link.md)
+- [S82: a load of under twice k used up the window's flash](s82-a-light-overload-used-the-windows-flash.md)
+- [S83: a source refused every reading after a neighbour had been down](s83-readings-that-never-became-held.md)
+- [S84: an urgent sensor on a new mote kept a backlog from sealing](s84-an-urgent-sensor-without-the-held-pages.md)
+- [S85: an upload turned urgent rounds off for a window](s85-an-upload-turned-urgent-rounds-off.md)
+- [S86: rates were accepted that cannot seal](s86-rates-that-cannot-seal.md)
+- [T70: the air's temperature was stored as the ground's, and °F passed for °C](t70-air-and-unstated-units.md)
+- [T79: a stale copy of the site file became the newest version](t79-stale-site-files.md)
+- [T80: `keep = "last"` gave a value that was not the last](t80-keep-last.md)
+- [T81: an export deleted an earlier export's values](t81-exports-that-drop-values.md)
+- [T82: the advice for a dead mote's gap filled nothing](t82-a-dead-motes-gap.md)
+- [T83: short or cut rows went in](t83-short-and-cut-rows.md)
+- [T84: times were nine hours out, though the zone was given](t84-two-zones.md)
+- [T85: another logger's rows passed the check of serial numbers](t85-serial-numbers.md)
+- [T86: a described logger's file was taken though it did not fit](t86-files-that-do-not-fit.md)
+- [T87: two boreholes were taken for one, and rows above a header vanished](t87-two-boreholes-and-rows-above.md)
+- [T88: a vast error code was not flagged, and a heading of many digits hung `submit`](t88-vast-codes-and-long-headings.md)
+- [T89: a plan's event played one reading of each long record](t89-events-of-long-records.md)
+- [T90: a planned flight was too short, or too fast](t90-planned-flights-too-short.md)
+- [T95: `--follow` took no row after its file was emptied in place](t95-no-header-after-a-rotation.md)
+- [T96: `--follow` made a reading of every unfinished profile](t96-a-reading-for-each-depth.md)
+- [T97: rows within one second became conflicts with no word](t97-fractions-of-a-second.md)
+- [T100: a row that lacks a cell stores a battery's voltage](t100-a-short-row-before-an-empty-note-stores-the-battery.md)
+- [T101: a moving surface hides a change of unit](t101-a-moving-surface-hides-a-change-of-unit.md)
+- [T102: a clock that is set back passes unless the rows are exactly regular](t102-a-clock-set-back-passes-unless-rows-are-exactly-regular.md)
+- [T103: plain titles of a zone or a unit go unchecked](t103-plain-titles-of-zone-and-unit-go-unchecked.md)
+- [T104: one repeated hour stops `--follow` for good](t104-one-repeated-hour-stops-follow-for-good.md)
+- [T105: a logger's message is taken for another header](t105-a-loggers-message-is-taken-for-another-header.md)
+- [T106: one download is refused as those of two loggers](t106-one-download-is-refused-as-two-loggers.md)
+- [T107: a digit beside the unit refuses the column](t107-a-digit-beside-the-unit-refuses-the-column.md)
+- [T108: a long table with milliseconds loses its depths](t108-a-long-table-with-fractions-loses-its-depths.md)
+- [T109: emptying a file within a line stops `--follow`](t109-copytruncate-within-a-line-stops-follow.md)
+- [T110: a look within the last line splits a profile](t110-a-look-within-the-last-line-splits-a-profile.md)
+- [T111: the air under a HOBO's label is stored as the ground](t111-air-with-a-hobo-label-is-stored-as-ground.md)
+- [T112: sound files are refused for a change of unit or clock](t112-sound-files-are-refused-as-a-change-of-unit-or-clock.md)
+- [T113: `--follow` drops a profile after a sensor dies](t113-follow-drops-a-profile-after-a-sensor-dies.md)
+- [T114: the rest of a split line gets a wrong date](t114-a-fragment-after-copytruncate-gets-a-wrong-date.md)
