@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import pytest
 
-from frostline.assessment.fates import fates_of, headline
+from frostline.assessment.fates import fates_of, headline, with_offers_under_way
 from frostline.assessment.states import Fate, tally
 from frostline.audit.history import History
 from frostline.audit.record import FlightRow
@@ -69,6 +69,19 @@ def test_what_an_unopened_flight_may_have_brought_is_neither_late_nor_lost(
     history = History(replace(STRIP, **changes))
     for at, fate in (OLD.at - 1, if_flown_before), (10, if_flown_after):
         assert [line.fate for line in count_fates(history, (), [at])] == [fate.name.lower()]
+
+
+@pytest.mark.parametrize(
+    ("faults", "fate"), [([], Fate.PENDING), (fault("destroy", range(1)), Fate.UNANSWERED)]
+)
+def test_an_offer_whose_reply_is_on_its_way_is_not_in_doubt(faults, fate) -> None:
+    history = History(replace(STRIP, ledger=[OLD._replace(outcome="unknown", reading="")], faults=faults))
+    assert with_offers_under_way(history, fates_of(history, (), ())) == [fate]
+
+
+def test_the_headline_counts_as_home_only_what_the_archive_has() -> None:
+    told = headline(tally([Fate.HOME, Fate.HOME, Fate.HOME_AGAIN]))
+    assert told == "Of 3 readings: 2 came home, 1 lost but submitted again."
 
 
 def test_the_headline_adds_up_and_claims_nothing_that_was_not_looked_at() -> None:

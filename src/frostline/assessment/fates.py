@@ -69,6 +69,17 @@ def fates_of(history: History, home: Container[str] | None, unopened: Sequence[f
     return list(map(fate_of, record.ledger))
 
 
+def with_offers_under_way(history: History, fates: Sequence[Fate]) -> list[Fate]:
+    """The fates in a running mesh, where a sound mote's last offer may simply await its reply."""
+    record, found = history.record, list(fates)
+    for mote, place in {row.mote: place for place, row in enumerate(record.ledger)}.items():
+        later = (fault for fault in record.faults if fault.at >= record.ledger[place].at)
+        is_open = found[place] is Fate.UNANSWERED and history.up[-1][mote]
+        if is_open and not any(mote in fault.motes for fault in later):
+            found[place] = Fate.PENDING
+    return found
+
+
 def with_rows_home_again(
     ledger: Sequence[LedgerRow], fates: Sequence[Fate], has_own_time: Callable[[bytes], bool]
 ) -> list[Fate]:

@@ -9,7 +9,7 @@ from typing import Literal
 
 import numpy as np
 
-from frostline.assessment.fates import fates_of, with_rows_home_again
+from frostline.assessment.fates import fates_of, with_offers_under_way, with_rows_home_again
 from frostline.assessment.gaps import chain_of, gaps_of_flights
 from frostline.assessment.ledger import Readings, states_at
 from frostline.assessment.meters import Meters
@@ -96,13 +96,8 @@ class MeshView:
             and not history.may_have_lost(mote, since, record.hours)
         }
         fates = fates_of(history, home, unopened)
-        if phase == "running":  # an offer to a sound mote has no reply only because that is on its way
-            latest = {row.mote: place for place, row in enumerate(record.ledger)}
-            for mote, place in latest.items():
-                later = (fault for fault in record.faults if fault.at >= record.ledger[place].at)
-                is_open = fates[place] is Fate.UNANSWERED and history.up[-1][mote]
-                if is_open and not any(mote in fault.motes for fault in later):
-                    fates[place] = Fate.PENDING
+        if phase == "running":
+            fates = with_offers_under_way(history, fates)
         self.ledger = list(
             zip(record.ledger, with_rows_home_again(record.ledger, fates, has_own_time), strict=True)
         )

@@ -221,8 +221,13 @@ class WithOffice(Archive):
         return whole
 
     def numbered_since_flight(self, mote: int) -> list[Numbered]:
-        if mote not in self._added()[2]:
-            return []
+        return self._numbered_since_flight().get(mote, [])
+
+    @remembered()
+    def _numbered_since_flight(self) -> dict[int, list[Numbered]]:
+        return {mote: self._ends_of_later_runs(mote) for mote in self._added()[2]}
+
+    def _ends_of_later_runs(self, mote: int) -> list[Numbered]:
         added, flights = self.added_to(mote), len(self.flights())
         are_earlier = _are_earlier(
             added, self._numbers_flown(mote, self.flown.summaries().get(mote)), flights
