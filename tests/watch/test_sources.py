@@ -13,20 +13,9 @@ from frostline.formats.survey_file import read_survey
 from frostline.mote.ports import Refused
 from tests.support.bench import SIX
 from tests.support.desk import Desk
-from tests.support.watch.watching import DEPTHS, PROBE, Watched
+from tests.support.watch.watching import PROBE, Watched
 
 pytestmark = [pytest.mark.slow, pytest.mark.filterwarnings("ignore::frostline.analysis.SurveyWarning")]
-
-
-@pytest.fixture
-def desk(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Desk:
-    """Its first flight is in hour 0, and it is now hour 3."""
-    desk = Desk(tmp_path, monkeypatch, (*SIX, *DEPTHS), is_met_at_once=False)
-    desk.provision()
-    desk.start(*range(6))
-    desk.fly()
-    desk.until(3)
-    return desk
 
 
 def start_of(desk: Desk) -> datetime:

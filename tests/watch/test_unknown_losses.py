@@ -2,22 +2,11 @@
 
 import pytest
 
-from tests.support.bench import SIX
 from tests.support.desk import Desk
 from tests.support.sites.camp import Camp, at
-from tests.support.watch.watching import DEPTHS, PROBE, Watched
+from tests.support.watch.watching import PROBE, Watched
 
 pytestmark = pytest.mark.slow
-
-
-@pytest.fixture
-def desk(tmp_path, monkeypatch) -> Desk:
-    desk = Desk(tmp_path, monkeypatch, (*SIX, *DEPTHS), is_met_at_once=False)
-    desk.provision()
-    desk.start(*range(6))
-    desk.fly()
-    desk.until(3)
-    return desk
 
 
 def offer(desk: Desk, mote: int, count: int) -> list[str]:
