@@ -10,7 +10,7 @@ With two small sides, the webhook got `sealing_stopped` and a false `sealing_aga
 The office pooled the rounds of all gateways, and counted only the failures since the newest seal of any of them. A mote is `heard` if any gateway has it, and nothing notices that two gateways have no mote in common.
 
 ## The fix
-Each gateway's failed rounds are counted by themselves. Another gateway's later seal makes one good only if that round had at least half of its motes. The alarm ends once that holds for every gateway that raised it.
+Each gateway's failed rounds are counted by themselves. Another gateway's later seal makes one good only if that round had at least half of its motes. The alarm ends once no gateway that is heard has two such recent failures.
 
 ## The test
 `tests/office/test_alarms.py` gives the office the news of two sides, and of three.

@@ -27,7 +27,7 @@ class Season:
     def __init__(self, motes: int) -> None:
         self.office, self.minute = Office(survey_of(motes)), 0
         self.everyone, self.dead = set(range(motes)), set()
-        self.events, self.open = [], set()
+        self.events, self.open, self.lost = [], set(), set()
         self.last_alive = dict.fromkeys(range(motes), 0)
 
     def play(self, minutes: int, down: str = "") -> "Season":
@@ -58,12 +58,14 @@ class Season:
         for event in outcome.events:
             self.events.append((event.kind, set(event.motes)))
             if event.kind == "silent_region":
-                assert self.open.isdisjoint(event.motes), "a region is raised once"
+                assert self.lost.isdisjoint(event.motes), "a region is raised once"
+                self.lost |= set(event.motes)
                 self.open |= set(event.motes)
             elif event.kind == "region_heard":
                 assert self.open >= set(event.motes), "and ended once"
                 self.open -= set(event.motes)
-        assert self.open == {mote for one in self.office.memory.alarms for mote in one.motes}
+        assert self.open == {mote for one in self.office.memory.alarms for mote in one.motes + one.returned}
+        self.lost -= self.motes(State.heard)
         assert all(self.minute - self.last_alive[mote] <= 90 for mote in self.motes(State.heard))
 
     def motes(self, state: State) -> set[int]:
@@ -108,6 +110,30 @@ def test_motes_that_die_days_apart_are_no_region():
     assert season.events == [("silent_motes", {mote}) for mote in (7, 8, 9)]
 
 
+def test_motes_that_have_returned_count_towards_the_next_landslide():
+    season = Season(15).play(60)
+    for season.dead in {1, 2, 3, 4, 5}, {1, 2, 3}, {1, 2, 3, 4, 5, 6}, set():
+        season.play(180)
+    assert season.alarms()[:2] == [("silent_region", {1, 2, 3, 4, 5}), ("silent_region", {4, 5, 6})]
+    assert not season.open
+
+
+def test_a_new_gateway_makes_no_region_of_motes_that_died_days_apart():
+    season = Season(10).play(60)
+    for mote in 7, 8:
+        season.dead.add(mote)
+        season.play(300)
+    season.office.forget(0)
+    assert season.play(300).motes(State.silent) == {7, 8} and not season.alarms()
+
+
+def test_a_side_that_dies_with_its_gateway_no_longer_holds_the_alarm_of_sealing_open():
+    assert [one for one in events_of_a_split(range(20, 24), dies_at=5) if "sealing" in one] == [
+        "sealing_stopped",
+        "sealing_again",
+    ]
+
+
 def test_motes_that_were_cut_off_still_raise_an_alarm_once_they_are_known_to_be_silent():
     office, events = Office(survey_of(10)), []
     for minute in range(0, 600, ROUND_MINUTES):
@@ -125,7 +151,7 @@ def test_an_alarm_that_release_0_6_0_raised_gets_its_ending():
     season = Season(10).play(60)
     season.dead = {8, 9}
     stored = msgspec.to_builtins(season.play(120).office.memory, builtin_types=[bytes])
-    del stored["alarms"], stored["stalled"]
+    del stored["alarms"]
     season.office = Office(
         season.office.survey, msgspec.msgpack.decode(msgspec.msgpack.encode(stored), type=Memory)
     )
@@ -133,11 +159,11 @@ def test_an_alarm_that_release_0_6_0_raised_gets_its_ending():
     assert season.play(60).alarms() == [("silent_region", {8, 9}), ("region_heard", {8, 9})]
 
 
-def events_of_a_split(*small_sides: range, heals_at: int = 99) -> list[str]:
+def events_of_a_split(*small_sides: range, heals_at: int = 99, dies_at: int = 99) -> list[str]:
     """The first mote of each side is a gateway. After two rounds of all, only the large side seals."""
     office, events, sides = Office(survey_of(24)), [], [range(16), *small_sides]
     for turn in range(12):
-        for place, side in enumerate(sides):
+        for place, side in enumerate(sides if turn < dies_at else sides[:1]):
             is_split = 2 <= turn < heals_at
             at_s = 60 * ROUND_MINUTES * turn + 120 * place * is_split
             state = uplink.NOT_SEALED if is_split and place else uplink.SEALED

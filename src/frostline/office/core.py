@@ -79,7 +79,6 @@ class Memory(Struct):
     named: bytes = b""  # for each mote: 1 from an event that named it as lost, until it is heard again
     is_sealing: bool | None = None
     has_stopped_sealing: bool = False  # from that alarm, until it ends
-    stalled: list[int] = []  # the gateways whose rounds raised that alarm, until their motes seal
     alarms: list[Alarm] | None = None  # the open ones of motes. Release 0.6.0 kept only `named`
     forgiven_s: dict[int, float] = {}  # by gateway: when its penalty for false batches will have worn off
 
@@ -254,8 +253,7 @@ class Office:
         witnesses = {mote: one.witness for mote, one in memory.gateways.items()}
         failed_s = presence.failures_s(witnesses, self.survey.motes)
         failing = [one for one in current if failed_s[one][1:] and now_s - failed_s[one][-1] <= NEWS_LASTS_S]
-        memory.stalled = sorted({*failing, *(one for one in memory.stalled if failed_s.get(one))})
-        is_sealing = not memory.stalled and presence.has_sealed_lately(current.values(), now_s)
+        is_sealing = not failing and presence.has_sealed_lately(current.values(), now_s)
         memory.is_sealing = False if failing else is_sealing or None
         if failing and not memory.has_stopped_sealing:
             memory.has_stopped_sealing = True

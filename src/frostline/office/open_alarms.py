@@ -16,10 +16,11 @@ from frostline.office.presence import NEWS_LASTS_S, Mask, State
 
 
 class Alarm(Struct, array_like=True):
-    """An alarm that has been raised, with those of its motes for which it has not ended."""
+    """An alarm that has been raised, with those of its motes that have not been heard since."""
 
     kind: Literal["silent_region", "cut_off"]
     motes: list[int]
+    returned: list[int] = []  # those that have been heard, in parts too small for an ending
 
 
 def region_motes(motes: int) -> int:
@@ -58,25 +59,35 @@ def follow(
 
     is_ended = np.zeros(motes, bool)
     for alarm in alarms:
-        is_its_own = motes_in([alarm], motes)
+        is_its_own, is_back = (
+            motes_in([alarm], motes),
+            np.isin(np.arange(motes), alarm.motes + alarm.returned) & is_heard,
+        )
         is_settled = is_heard | is_silent if alarm.kind == "cut_off" else is_heard
-        if (is_its_own & is_heard).sum() >= least or is_settled[is_its_own].all():
-            is_ended |= is_its_own & is_heard
+        if is_back.sum() >= least or is_settled[is_its_own].all():
+            is_ended |= is_back
     tell("region_heard", is_ended)
     tell("motes_heard", was_named & is_heard & ~is_ended)
 
-    is_fallen = _together(is_silent & ~motes_in(alarms, motes, "silent_region"), heard_s, least)
+    # Of a mote that was noticed through a gateway which is now withdrawn, it is not known when it fell.
+    is_undated = was_named & (heard_s == -np.inf) & ~motes_in(alarms, motes)
+    is_fallen = _together(is_silent & ~is_undated & ~motes_in(alarms, motes, "silent_region"), heard_s, least)
     is_newly_cut_off = is_cut_off & ~was_named & ~motes_in(alarms, motes)
     raised = [
         Alarm("silent_region", tell("silent_region", is_fallen)),
         Alarm("cut_off", tell("cut_off", is_newly_cut_off)),
     ]
     tell("silent_motes", is_silent & ~was_named & ~is_fallen)
-    is_gone = is_ended | is_fallen  # a mote that was cut off and is now in a silent region ends with that
-    kept = [
-        Alarm(one.kind, [mote for mote in one.motes if mote < motes and not is_gone[mote]]) for one in alarms
-    ]
-    return [one for one in (*kept, *raised) if one.motes], events
+    # A mote that is in a new alarm ends with that one.
+    is_kept = ~(is_ended | is_fallen | is_newly_cut_off)
+    kept = []
+    for alarm in alarms:
+        lost, returned = (
+            [mote for mote in its if mote < motes and is_kept[mote]] for its in (alarm.motes, alarm.returned)
+        )
+        returned += (mote for mote in lost if is_heard[mote])
+        kept.append(Alarm(alarm.kind, [mote for mote in lost if not is_heard[mote]], returned))
+    return [one for one in (*kept, *raised) if one.motes or one.returned], events
 
 
 def _together(is_silent: Mask, heard_s: NDArray[np.float64], least: int) -> Mask:
