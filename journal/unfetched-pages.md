@@ -18,13 +18,14 @@ Below, W is the window, and F is the longest window that the flash can hold at k
 | **Count a clock at the rate that the last two visits measured** | Kept, for M68. It needs no new state, and makes nothing wait that a sound clock would not |
 
 A mote may have lost its window from any boot, until the drone begins to fetch from it, by when it has been handed any longer one. Only a simulated mote is sure at its first boot.
+A mote off the route becomes sure when the round tells of a visit to a mote with the same window ([M85](bugs/m85-an-upload-stops-seals-off-the-route.md)).
 
 Pages that had left the window while the mote was sure of it are exempt, since no later change can promise them. Without that, a restart after months over k would stop the seals at once.
 
 The first version made two wrong guesses. It took news of any visit to mean that earlier pages were fetched ([M80](bugs/m80-a-short-flight-freed-pages.md)), and a first boot to be the first ([M81](bugs/m81-a-first-image-again.md)).
 
 ## What it costs
-Readings wait if all of these hold: the drone has not met the motes since they last started, the load has been over k, and it has filled their whole flash since a window before that start. They wait until the drone meets those motes, or until the oldest page is F old. A load within k never waits for this.
+Readings wait if all of these hold: no flight has come since the motes last started, the load has been over k, and it has filled their whole flash since a window before that start. They wait until the next flight, or until the oldest page is F old. A load that has always been within k never waits for this.
 It takes a flag and an integer of RAM, and up to two bytes of a register.
 
 ## What is left, and why

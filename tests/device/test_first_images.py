@@ -79,6 +79,7 @@ def test_a_late_first_flight_says_that_readings_may_have_been_erased(desk: Desk,
     """With little room, pages from before the window are erased."""
     for mote, host in desk.hosts.items():
         del host.mote.state.store.chip.free[12 if mote == 1 else 9 :]
+        host.mote.state.store.ages.knows_window = True  # or it would erase nothing under this load over k
     lost = desk.seal(0)
     desk.kill(0)
     while desk.now_s < 24 * HOUR_S:

@@ -1,4 +1,4 @@
-"""After a partition that lets a few frames through, the first rounds on harsh ground close with too few motes."""
+"""After a partition that lets a few frames through, the first rounds close with too few motes."""
 
 import pytest
 

@@ -2,6 +2,7 @@
 load within k.
 """
 
+from contextlib import nullcontext
 from random import Random
 
 import pytest
@@ -83,6 +84,20 @@ def test_news_of_a_visit_to_another_mote_frees_no_page_and_the_drone_itself_does
         desk.add_page(0)
     desk.store.ages.knows_window = True
     assert desk.add_page(0) >= 0
+
+
+@pytest.mark.parametrize("longer_hours", [0, 1, 100])
+@pytest.mark.parametrize("is_sure", [False, True])
+def test_news_of_a_visit_to_a_mote_that_is_sure_of_the_same_window_frees_pages(longer_hours, is_sure):
+    desk, visited = restarted(), Desk()
+    visited.room.kept_s += longer_hours * HOUR_S
+    visited.store.ages.knows_window = is_sure
+    assert not [*pages_of(desk, 10, 0.15 * desk.room.longest_window_hours())][-1][2]
+    told_s = visited.store.ages.tagged(desk.now_s)
+    assert 0 <= desk.now_s - told_s < 251
+    desk.store.hear_of_visit(told_s, desk.now_s, desk.now_s)
+    with nullcontext() if is_sure and not longer_hours else pytest.raises(NoRoom):
+        assert desk.add_page(0) >= 0
 
 
 def test_a_restart_after_months_over_k_makes_nothing_wait_for_the_next_flight():

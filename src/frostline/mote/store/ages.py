@@ -15,8 +15,9 @@ Under a load over k the count is too high, and only the clock and the length of 
 a page. Two more rules cover a fault in either (journal/unfetched-pages.md):
 
 - A clock that two visits have found to run fast counts only at the rate that they measured.
-- From a restart until the drone meets it, a mote may have lost a longer window in a rollback. Such a load
-  then pushes out no page until the longest possible window has passed.
+- From a restart on, a mote may have lost a longer window in a rollback. Such a load then pushes out no page
+  until the longest possible window has passed. That ends when the drone meets the mote, or the round tells
+  of a visit to another mote that has the same window.
 """
 
 from contextlib import suppress
@@ -35,6 +36,7 @@ _OVER_K_SHARE = 32  # of a page's age, by which the count may be ahead of the cl
 _OVER_K_S = 2 * HOUR_S  # likewise, since readings come in bursts and are counted a round at a time
 _VISITS_MAX = 4  # a third of a window apart, so that one is from before it
 _HEARSAY_S = 2 * HOUR_S  # within which the round tells of a visit, if at all (mote/pages/hearsay.py)
+_WINDOW_TAGS = 251  # seconds, within which the time that is told of a visit shows the visited mote's window
 _LAST_FIELDS = 3
 _VISIT_FIELDS = 5
 _EARNED_WRAPS = 1 << 29  # the count runs on for ever, and only differences of it matter
@@ -70,7 +72,7 @@ class Ages:
     def __init__(self, room: Room, pages: Stream, note: int, saved: bytes) -> None:
         self.now_s = 0
         self.lead_s = 0  # by which a host with a second clock has lately seen the mote's clock gain
-        self.knows_window = True  # the mote clears this if it has restarted, until the drone meets it
+        self.knows_window = True  # the mote clears this if it has restarted
         self._room = room
         self._pages = pages
         self._visited_s = 0  # the earliest true time of the last visit
@@ -123,7 +125,19 @@ class Ages:
         self._visits, self._visited_s = visits, earliest_s
         self._visited_earned = self._pages.note % _EARNED_WRAPS
 
+    def tagged(self, true_s: int) -> int:
+        """The time to tell of a visit at `true_s`, or 0 for none. It is up to four minutes earlier, so that
+        its remainder shows this mote's window. A remainder of 0 shows none.
+        """
+        tag = self._window_tag() if self.knows_window else 0
+        return max(true_s - (true_s - tag) % _WINDOW_TAGS, 0)
+
+    def _window_tag(self) -> int:
+        return 1 + self._room.kept_s // HOUR_S % (_WINDOW_TAGS - 1)
+
     def hear_of_visit(self, true_s: int, hardware_s: int) -> None:
+        if true_s % _WINDOW_TAGS == self._window_tag():
+            self.knows_window = True
         if true_s <= LAST_S and not 0 <= self._visited_s - true_s < _HEARSAY_S:
             self.note_visit(true_s, true_s + _HEARSAY_S, hardware_s)
 
@@ -166,9 +180,8 @@ class Ages:
         """Whether the pages before the segment `following` must stay, although they seem to have left the
         window.
 
-        They must if the mote may have lost a longer window, and the load has been over k since. News of a
-        visit to another mote does not free them, since that flight may have fetched nothing. Pages that were
-        old while the mote knew its window may go, since no later change can have brought them back.
+        They must if the mote may have lost a longer window, and the load has been over k since. Pages that
+        were old while the mote knew its window may go, since no later change can have brought them back.
         """
         if self.knows_window or following.number <= self._old_until:
             return False
