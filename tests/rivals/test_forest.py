@@ -13,7 +13,7 @@ from frostline.formats.reading import sign_reading, source_of
 from frostline.formats.survey import Survey
 from frostline.mote.events import RoundDecided
 from frostline.mote.pages.page import Page
-from frostline.mote.settings import is_accepted
+from frostline.mote.settings import check_settings
 from frostline.mote.sizes import shape_of
 from frostline.mote.thin_bound import PART_BYTES_MAX, choose_with_slack
 from frostline.record.mote_events import read_mote_events
@@ -120,7 +120,7 @@ class Site:
     def __init__(self, out, monkeypatch, radio="board", k=1_200):
         self.begun, begin = [], Spreading.begin
         self.simulator = Simulator(season(Case(f"100:{k}:64", 1, 2, radio)), out, "forest")
-        assert is_accepted(self.simulator.survey)
+        check_settings(self.simulator.survey, is_trial=True)
 
         def note(spreading, head, sheet, strays):
             self.begun.append((head.turn, head.number, head.age, spreading._mote.config.mote))
