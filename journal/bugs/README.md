@@ -524,6 +524,11 @@ One decision stands behind several of these: [what may free room](../what-may-fr
 - [A116: after a recovery, one team's roll call makes the merge a false conflict](a116-a-lost-roster-outlasts-the-recovery.md)
 - [A117: a merge while a new key waits stops the change, and later merges make up a missed flight](a117-a-merge-while-a-key-waits.md)
 - [A118: a sortie before the last did not warn of an old archive](a118-an-early-sortie-does-not-warn.md)
+- [A120: a later seal ends a quiet debt](a120-a-later-seal-ends-a-quiet-debt.md)
+- [A121: the deadline moves, though `fly` says that it stays](a121-the-deadline-moves-though-it-is-said-to-stay.md)
+- [A122: a flight with a fast clock wipes out the debts](a122-a-fast-clock-wipes-out-the-debts.md)
+- [A123: a restored backup loses every verdict](a123-a-restored-backup-loses-every-verdict.md)
+- [A124: a sortie says that nothing seals, and exits with 0](a124-a-stalled-sortie-exits-with-0.md)
 - [A pause or an outage put off the warning that nothing seals](m60-a-pause-hid-a-stall.md)
 - [M62: a mote went back to a wrong clock with no mark](m62-a-setting-that-no-flash-took.md)
 - [M63: a mote missed or forgot a step of its clock](m63-steps-that-were-missed.md)

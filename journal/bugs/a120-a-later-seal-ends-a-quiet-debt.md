@@ -1,0 +1,9 @@
+# A120: a later seal ends a quiet debt
+
+**Who found it.** An independent test of the fixes to flights and deadlines.
+
+**How it showed.** The far side of a partition held pages while the near side was idle. A flight over the near side kept the deadline. Once sealing had gone on, the next flight over the same motes exited with 0, and moved the deadline past those pages.
+
+**The cause.** A quiet [debt](../held-pages-owed.md) ends at the next seal, which shows only that the mesh is joined now. `HeldPages.debts` looks for the other signs only since the earlier flight.
+
+**The test.** `tests/known/test_owed_pages_forgotten.py`.
