@@ -131,5 +131,6 @@ One change was tried against the last of those. In `Closing.close`, it leaves ou
 All 1,927 then sealed in time, the last with under a quarter of an hour to spare, and the busiest 1% spent 506 mJ an hour and not 519. That is one run, on the basin that showed the fault.
 It is not in the release. It changes every recovery from bad weather, and those had been measured without it.
 
-It would hardly have saved the real run, whose backlog drained at only 10 to 300 readings an hour until all motes restarted, and at about 400 after that. **That difference is not traced.** Hosts do not keep their motes' events, which would say what held each page back.
+It would hardly have saved the real run, whose backlog drained at only 10 to 300 readings an hour until all motes restarted, and at about 400 after that. **That difference is not traced.** The motes' events, which would say what held each page back, stayed on the hosts' own disks, and only the observer's folder was copied off.
+Hosts have since been made to send those events to the observer.
 The case stays open as S5.

@@ -11,6 +11,7 @@ import msgspec
 from frostline.atomic_write import sync
 from frostline.errors import UserError, writing
 from frostline.record.log import replace_durably
+from frostline.record.mote_events import MOTE_EVENTS
 from frostline.testbed.cluster.config import Cluster
 from frostline.testbed.process import machine
 
@@ -24,6 +25,7 @@ class Stamp(msgspec.Struct):
     as_of_s: float
     spent_mj: dict[int, float]  # by each mote's radio
     drained: set[int]
+    reported_bytes: int = 0  # how much of the motes' file of events has gone into the outbox
 
 
 class Disk:
@@ -32,6 +34,7 @@ class Disk:
     def __init__(self, cluster: Cluster, host: int, out: Path, flash: Path | None) -> None:
         self.outbox = out / f"host-{host}" / outbox_name(cluster)
         self.flash = (flash or out) / f"host-{host}" / "flash"
+        self.mote_events = self.flash.with_name(MOTE_EVENTS)  # where the pool has its motes write them
         self._stamp = self.flash / "stamp.json"
         self.last_stamp = self._read_stamp()
         if self.last_stamp:

@@ -101,8 +101,14 @@ class Uploaded(Event):
     upload: bytes
 
 
+class MotesReported(Event):
+    """What a host's motes have said about themselves since its last report (mote_reports.py)."""
+
+    lines: dict[int, str]  # as in mote-events.jsonl, by their offsets in the host's own file
+
+
 # A host's faults are not among these: the scenario has them, also for a host that never lives to tell.
-_OfMotes = OfferMade | OfferAnswered | Finalised | Drained | UplinkUsed | Uploaded
+_OfMotes = OfferMade | OfferAnswered | Finalised | Drained | UplinkUsed | Uploaded | MotesReported
 HostEvent = _OfMotes | Booted | Stalled | Failed | Polled | Metered
 
 

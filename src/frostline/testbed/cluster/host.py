@@ -111,6 +111,7 @@ def run_host(
         try:
             share.run(on_progress)
         except RunFailed as failure:  # or a bug in the mote would pass for a machine that died
+            share.report_mote_events()
             outbox.add(Failed(cluster.config.now_s(), str(failure)))
             outbox.wait_until_empty(patience_wall_s)
             raise

@@ -1,7 +1,7 @@
 """Turns the log of a run on many machines into a run's folder, like that of any other run.
 
 Each *host* ran some of the motes, and the *observer* collected their events in one log. The hosts' own
-folders are not needed. They only add the motes' diagnostics, and events that the observer never fetched.
+folders are not needed. They only add events that the observer never fetched.
 """
 
 import math
@@ -35,7 +35,7 @@ from frostline.sim.faults import Destroy, Fault
 from frostline.sim.meter import Meter
 from frostline.sim.scenario.resolved import ResolvedScenario
 from frostline.sim.script import new_run_folder
-from frostline.testbed.cluster import events
+from frostline.testbed.cluster import events, mote_reports
 from frostline.testbed.cluster.config import Cluster, digest_of
 from frostline.testbed.cluster.disk import outbox_name
 from frostline.testbed.cluster.flights import answers_folder
@@ -100,8 +100,9 @@ class Merge:
             for attempt in self._all(UplinkUsed):
                 folder.add(attempt)
             play_office(cluster.survey, self._all(events.Uploaded), self._end_s, folder)
-        told = (outbox.with_name(MOTE_EVENTS) for outbox in self._outboxes)
-        (out / MOTE_EVENTS).write_bytes(b"".join(path.read_bytes() for path in told if path.exists()))
+        told = [one.lines for one in self._all(events.MotesReported)]
+        told += [mote_reports.read_lines(outbox.with_name(MOTE_EVENTS))[0] for outbox in self._outboxes]
+        (out / MOTE_EVENTS).write_text(mote_reports.joined(told))
         write_rows(folder.path / "hosts.csv", ",".join(HostRow._fields), self.hosts)
         if lost := events.lost_events(self._log):
             refresh_views(out)

@@ -24,9 +24,10 @@ from frostline.sim.runner import Runner
 from frostline.sim.script import Script
 from frostline.testbed.cluster.config import Cluster, ClusterConfig
 from frostline.testbed.cluster.disk import STAMP_WALL_S, Disk, Stamp
-from frostline.testbed.cluster.events import Booted, Metered, Polled, Stalled
+from frostline.testbed.cluster.events import Booted, Metered, MotesReported, Polled, Stalled
 from frostline.testbed.cluster.gateway import Gateway
 from frostline.testbed.cluster.load import cpu_s_of
+from frostline.testbed.cluster.mote_reports import read_lines, resume_at
 from frostline.testbed.cluster.outbox import Outbox
 from frostline.testbed.cluster.uploads import OutboxDestination
 from frostline.testbed.process.backend import POLL_S, ProcessBackend
@@ -115,6 +116,8 @@ class ShareRunner:
         self._stamp = disk.last_stamp or Stamp(
             cluster.fingerprint, 0.0, dict.fromkeys(pool.addresses, 0.0), set()
         )
+        sent_bytes = disk.last_stamp.reported_bytes if disk.last_stamp else None
+        self._stamp.reported_bytes = resume_at(disk.mote_events, sent_bytes)
         self._clock = WallClock(cluster.config)
         self._meter = Meter(self._batteries_left_j())
         self._meter.hour = int(cluster.config.now_s() // HOUR_S)
@@ -134,6 +137,13 @@ class ShareRunner:
         self._runner.run_until(config.end_s, self._between_steps)
         self._report()
         self._write_stamp()
+
+    def report_mote_events(self) -> None:
+        """Put the events that this host's motes have logged since the last call into the outbox."""
+        lines, offset = read_lines(self._disk.mote_events, self._stamp.reported_bytes)
+        if lines:
+            self._outbox.add(MotesReported(self.backend.now_s(), lines))
+        self._stamp.reported_bytes = offset
 
     def _batteries_left_j(self) -> list[float]:
         """The joules left in each mote's battery. They are infinite for other hosts' motes, which never run
@@ -221,7 +231,8 @@ class ShareRunner:
         self._disk.stamp(self._stamp)
 
     def _report(self) -> None:
-        """Report this host's meters, lag and traffic, now and then every survey minute."""
+        """Report this host's meters, lag, traffic and motes' events, now and then every survey minute."""
+        self.report_mote_events()
         self.backend.read_meters()
         now_s = self.backend.now_s()
         lag_s = round(self.backend.lag.worst_s, 2)
