@@ -6,4 +6,6 @@
 
 **The cause.** `has_fallen_short` does not look for a stoppage in a flight that goes on, and the facts of such a sortie have no `stalled`.
 
-**The test.** `tests/known/test_a_stalled_sortie.py`.
+**The fix.** Such a sortie names its stalled motes, and exits with 1.
+
+**The test.** `tests/drone/test_a_stalled_sortie.py`.

@@ -51,8 +51,8 @@ def has_fallen_short(facts: _Facts, warnings: Iterable[FlightWarning]) -> bool:
     """Whether the operator must fly again, so that `fly` exits with 1."""
     if any(one.kind == AGAIN for one in warnings):
         return True
-    if facts.get("paused"):  # a flight that goes on has fallen short only if this sortie was to be its last
-        return bool(facts["is_last"])
+    if facts.get("paused"):  # a flight that goes on may yet meet enough motes
+        return bool(facts["is_last"] or facts["stalled"])
     return not facts.get("has_a_cover") or any(facts[one] for one in ("open_gaps", "not_sealing", "stalled"))
 
 

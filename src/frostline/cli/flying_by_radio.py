@@ -140,6 +140,7 @@ def _paused_facts(
         "quorum": survey.quorum,
         "is_dated": True,
         "clock": _clock_facts(flight, orders),
+        "stalled": sorted(flight.decoder.stalled()),
         **archive_facts(flight, survey),
     }
 

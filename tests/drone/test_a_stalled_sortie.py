@@ -2,13 +2,11 @@
 
 import pytest
 
-from tests.support.known import known_bug, promised
 from tests.support.statements import Field
 
 pytestmark = pytest.mark.slow
 
 
-@known_bug("A124")
 def test_though_it_is_not_the_last(tmp_path, monkeypatch):
     field = Field(tmp_path, monkeypatch, ("--motes", 9, "-k", 9, "--quorum", 4, "--holders", 3))
     field.log(1, 0)
@@ -17,5 +15,4 @@ def test_though_it_is_not_the_last(tmp_path, monkeypatch):
     field.log(5, 0)
     flown = field.fly("--trust-clock", "--sortie", "1/2")
     assert "NOTHING IS SEALING" in flown.stderr
-    with promised():
-        assert flown.exit_code == 1
+    assert flown.exit_code == 1
