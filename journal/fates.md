@@ -19,7 +19,7 @@ These options for dating a receipt were weighed on paper.
 | a time in each receipt | 0.6.0 would misread it, and it doubles a receipt |
 | **a record that dates the receipts before it** | Kept. 0.6.0 passes over it, and that release's own receipts are dated at the first start |
 
-A receipt lapses between a quarter of an hour and an hour and three quarters after the window, by the larger of the mote's monotonic and wall times. A step of the clock forward can be an outage that was put right, so it counts. A board that loses the time of an outage learns of it only at the next visit.
+A receipt lapses between a quarter of an hour and an hour and three quarters after the window, by the larger of the mote's monotonic and wall times. A step of the clock forward can be an outage that was put right, so it counts. A board that loses the time of an outage learns of it only at the next visit, and [trusts no receipt until then](bugs/m70-held-for-good.md).
 
 The daemon names erased readings to the drone by number and time. A checksum of their ids was planned, but one lost reading would then have spoilt the answer for its whole range, and the ranges on the flash have no ids.
 

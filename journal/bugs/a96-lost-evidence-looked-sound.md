@@ -12,4 +12,6 @@
 
 **The test.** `test_a_setting_that_the_archive_lacks_is_a_doubt_until_a_merge` and the two after it, in `tests/device/test_lost_evidence.py`.
 
-**What is left.** A mote that dies or is wiped before this archive meets it again cannot report the lacking visit.
+**What is left.** A mote that dies or is wiped before this archive meets it again cannot report the lacking visit, so its wrong times have no mark. This is open because only that mote and the other archive hold the finding, and the readings are the same bytes as a sound clock's. A merge mends it, unless that archive is lost.
+
+One fix has not been tried. Other motes can show that this archive lacks a flight, and the readings of every mote that it has not met since could then be put in doubt. That would mark sound motes too, and nothing would give the doubt any bounds. It would still miss a flight that met no surviving mote. `tests/known/test_unseen_errors.py` shows the bug.

@@ -10,4 +10,6 @@
 
 **What it costs.** About 11 bytes of flash for each hour and a half in which a source's readings are held. A held reading no longer seals by a list once its page has left the window.
 
-**The test.** `tests/device/test_drawn_fates.py`, and `test_a_source_that_is_cut_off_…` in `tests/device/test_held_fates.py`.
+**An outage of unknown length.** A board with no real-time clock resumes from the time of its shutdown, so its receipts outlasted the window by the outage. Now, while the clock is in doubt and a receipt from before that doubt is open, the mote says only `pending` and erases no held reading. That ends when the drone sets the clock, or when those receipts lapse or seal. The cost is that such a mote refuses readings meanwhile if its flash is full. Letting the receipts lapse at once was simpler, but every reboot would then spread all held readings again, and the erased ones could never seal.
+
+**The test.** `tests/device/test_drawn_fates.py`, and the tests from `test_a_source_that_is_cut_off_…` on in `tests/device/test_held_fates.py`.

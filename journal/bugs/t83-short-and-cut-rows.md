@@ -11,6 +11,8 @@ A row may end early only before a column that holds no number anywhere in the fi
 
 A short last number of a logger without fixed decimals is left out and named if a gap, a header or a broken line follows it. So is one that is the start of its neighbour, and over four times as far from it as any step nearby. That row alone is left out, and the file is not refused, since the row may be whole.
 
+An error code that was cut to a possible temperature, such as `-6999` to `-69`, went in too, since codes were left out of both checks. Such a row is now left out and named if it ends in the start of a code beside it. It is taken if one of the ten measurements on either side is within four steps of it, or if more than three of those have its very text. The cost is that a true `-6` is in doubt if a sensor gives nothing else but `-6999`.
+
 ## What was tried
 - Refusing the file for such a row refused a real GTN-P table, and typed tables with gaps.
 - `7.5` among quarters of a degree was in doubt, though no longer number of that column begins so. The column's resolution now counts.
@@ -20,4 +22,4 @@ A short last number of a logger without fixed decimals is left out and named if 
 A cut number that no gap follows, and that lies within the series' own steps, has the same bytes as a whole one. Its error is then at most about four of those steps.
 
 ## The test
-`lacks_a_cell` and `a_number_is_cut_before_a_gap` in `tests/inputs/test_spoilt_files.py`, and the spikes in `tests/inputs/test_last_numbers.py`.
+`lacks_a_cell` and `a_number_is_cut_before_a_gap` in `tests/inputs/test_spoilt_files.py`, and the spikes and cut codes in `tests/inputs/test_last_numbers.py`.

@@ -1,5 +1,6 @@
 """A daemon tells the fate of a held reading, also one that it has erased, and takes the mark of urgency."""
 
+import time
 from types import SimpleNamespace
 
 import pytest
@@ -110,3 +111,39 @@ def test_a_source_that_is_cut_off_keeps_its_readings_once_their_shares_have_left
     assert fate(board, erased) == {"state": "pending", "erased": True}
     monkeypatch.setattr(Sensor, "_ask", lambda _, request, _s: board.ask(**request))
     assert Sensor(board.folder.path).wait(erased) == "unknown"
+
+
+def reboot_without_a_battery(board, monkeypatch):
+    """Its system's clock goes on from where it stopped."""
+    monkeypatch.setattr("frostline.device.outage._has_battery", lambda: False)
+    board.up_s = 50.0
+    board.restart()
+    assert board.mote.clock.is_in_doubt
+
+
+@pytest.mark.parametrize("restarts", [0, 1])
+@pytest.mark.parametrize("windows", [0.1, 2])
+def test_a_board_that_lost_the_time_of_an_outage_calls_nothing_held_until_it_learns_that_time(
+    board, monkeypatch, windows, restarts
+):
+    erased, _ = held_and_erased(board)
+    board.restart()  # which finds the free segments again
+    kept = board.first_reading()
+    board.mote.source.note_held(b"3456789", board.mote.source.choose(True, 1.0, True)[0], 4)
+    reboot_without_a_battery(board, monkeypatch)
+    for _ in range(restarts):
+        board.restart()
+    assert fate(board, erased) == {"state": "pending", "erased": True}
+    assert board.ask(do="status")["held"] == 0
+    board.fate_for_room(kept)
+    assert fate(board, kept) == {"state": "pending"}
+    board.visit(time.time() + windows * board.mote.config.window_s)
+    assert [fate(board, one).get("held", False) for one in (erased, kept)] == [windows < 1] * 2
+    board.fate_for_room(kept)
+    assert fate(board, kept).get("erased", False) == (windows < 1)
+
+
+def test_a_receipt_from_after_the_outage_counts_though_the_clock_is_in_doubt(board, monkeypatch):
+    reboot_without_a_battery(board, monkeypatch)
+    erased, _ = held_and_erased(board)
+    assert fate(board, erased) == {"state": "pending", "held": True, "erased": True}

@@ -178,3 +178,27 @@ def test_a_column_with_too_few_values_among_its_error_codes_is_said_to_show_no_d
         tmp_path, "time,0\n" + "".join(f"2025-08-01T{at:02}:00,{one}\n" for at, one in enumerate(cells))
     )
     assert "`0` has no fixed decimals" in found.notes[0]
+
+
+@pytest.mark.parametrize("is_long", [False, True])
+@pytest.mark.parametrize("code", ["-6999", "-9999", "-127", "-888.88"])
+@pytest.mark.parametrize("form", FORMS)
+def test_an_error_code_that_is_cut_to_a_possible_temperature_is_named(tmp_path, form, code, is_long) -> None:
+    for seed in range(20):
+        rng = Random(seed)
+        before, after = (rng.choice([0, 0, 1, 3, 30]) for _ in range(2))
+        values = list(map(FORMS[form], walk(rng, before + after + 1, -30.3, 0.03)))
+        cells = [*values[:before], *[code] * rng.choice([2, 12, 40]), *values[before : before + after]]
+        codes = [row for row, cell in enumerate(cells) if cell == code]
+        cut = {rng.choice(codes)} if len(codes) == 2 else set(rng.sample(codes[::2], rng.randint(1, 2)))
+        for row in cut:
+            cells[row] = rng.choice([code[:end] for end in (2, 3) if abs(float(code[:end])) <= 75])
+        before_a_gap = {row - 1 for row in cut if form == "halves" and cells[row - 1] == "-30"}  # and short
+        assert named(tmp_path, cells, is_long=is_long) - before_a_gap == cut, seed
+
+
+def test_the_start_of_an_error_code_is_whole_before_another_cell_or_among_its_like(tmp_path) -> None:
+    cells = [*["-6999"] * 5, "-69", *["-6999"] * 5]
+    assert not named(tmp_path, cells, ["1.25"] * 11)
+    assert not named(tmp_path, ["-6", "-6999"] * 10)
+    assert not named(tmp_path, ["-5.9", "-6.1", "-6999", "-6", "-6999", "-6.2"])

@@ -1,4 +1,4 @@
-"""Each user has a record of their own of the rows that a mote took, so neither knows of the other's."""
+"""Users learn of each other's rows only beside the site file, so two with a copy each do not."""
 
 import pytest
 
@@ -14,7 +14,9 @@ def test_a_grown_file_is_the_last_or_is_told_that_another_user_has_replaced_its_
     camp.submit(0, table("0", {0: -1.5}))
     with monkeypatch.context() as patch:
         patch.setenv("XDG_STATE_HOME", str(tmp_path / "other"))
-        camp.submit(0, table("0", {0: -7.5}))
+        (copy := tmp_path / "copy/site.toml").parent.mkdir()
+        copy.write_text(camp.site.read_text())
+        camp.submit(0, table("0", {0: -7.5}), "--site", copy, site=False)
     said = camp.submit(0, table("0", {0: -1.5, 1: -1.5})).stderr
     camp.fly()
     with promised():

@@ -133,7 +133,8 @@ def _submit_profiles(
     with _asking():
         found = client.status(limit_s(timeout_s))
     mote = identity(found)
-    file = logger_file(path, found.get("depths_m", ()), mote, of_csv)  # a daemon of 0.2.0 tells no depths
+    depths_m = found.get("depths_m", ())  # a daemon of 0.2.0 tells none
+    file = logger_file(path, depths_m, mote, of_csv, is_shared=True)
     turns = Turns(record_for(mote[0], kind="turn"), partial(client.submit, will_retry=True, urgent=urgent))
     click.get_current_context().call_on_close(turns.close)
     source = Source(found["mote"], turns.submit, wait, (NotAccepted, NoReply), require_the_same)

@@ -449,6 +449,7 @@ class Daemon:
         succeeds(mote.source.held.lapse, tries=1)
         fates = list(self._fates.states.values())
         erased = mote.source.held_count - mote.state.store.readings.held_count
+        held, held_and_erased = (0, 0) if mote.source.held.is_in_doubt() else (mote.source.held_count, erased)
         troubles = [self._radio.trouble, self._flash_trouble(), self._fates.trouble, *self._keys.troubles()]
         troubles += [*self._store_troubles(), self._binding.trouble]
         if mote.state.is_disowned and not self._binding.is_another_board:
@@ -478,8 +479,8 @@ class Daemon:
             "neighbours": self._seals.neighbours(),
             "in_round": mote.rounds.is_in_round(),
             "pending": mote.source.pending_count + erased,
-            "held": mote.source.held_count,
-            "held_and_erased": erased,
+            "held": held,
+            "held_and_erased": held_and_erased,
             "fetched": mote.source.fetched_count,
             "sealed": fates.count("sealed"),
             "expired": fates.count("expired"),

@@ -37,7 +37,7 @@ class HeldWatch:
         state = self._mote.state
         with suppress(OSError):
             if self._lasting().has(serial_of(salt_of(reading))):
-                return True
+                return not self._held.is_in_doubt()
             if not state.store.chip.is_damaged:
                 return False
         # Its receipt may be hidden, but its shares are younger than it is.

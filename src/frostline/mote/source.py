@@ -95,6 +95,7 @@ class Source:
         self._recall_sent()
         succeeds(self.held.refresh, tries=1)
         store.erasure.before_drop = self.late.tell_of
+        store.erasure.is_held_in_doubt = self.held.is_in_doubt
         self.late.tell_more()
 
     def resize(self, config: MoteConfig) -> None:

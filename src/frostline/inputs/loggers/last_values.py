@@ -2,10 +2,12 @@
 
 A cut number still looks like a number. It shows by having fewer decimals than its logger always writes. If
 the logger drops the zeros at a number's end, a short number is in doubt only where something else suggests a
-cut: a gap or a restart after it, or a spike that the lacking digits would explain.
+cut: a gap or a restart after it, or a spike that the lacking digits would explain. A number that
+begins an error code beside it is in doubt too, unless the measurements around it bear it out.
 """
 
 import re
+from bisect import bisect_left
 from collections import Counter
 from collections.abc import Container, Sequence
 from decimal import Decimal
@@ -127,6 +129,29 @@ class LastValues:
             if self._may_be_short(one) and _is_a_spike(cells, at)
         }
 
+    def cut_codes(self, rows: list[Record], depth: int | None) -> dict[int, str]:
+        """Why each number may be cut that is the start of an error code beside it, and fits no measurement.
+
+        `depth` is the column of depths, in a table with a row for each.
+        """
+        codes = {one for one in self._column if value_in(one) is not None and not self._is_measured(one)}
+        starts = set(filter(self._is_measured, {one[:end] for one in codes for end in range(1, len(one))}))
+        if starts.isdisjoint(self._column):
+            return {}
+        series: dict[str, list[Record]] = {}
+        for one in rows:
+            if value_in(one.cells[self._last]) is not None:
+                series.setdefault("" if depth is None else one.cells[depth], []).append(one)
+        return {
+            one.line: self._doubt_of(one.cells[-1], "it is the start of the error code beside it")
+            for its in series.values()
+            for cells in [[one.cells[self._last] for one in its]]
+            for measured in [[at for at, cell in enumerate(cells) if cell not in codes]]
+            for at, one in enumerate(its)
+            if cells[at] in starts and len(one.cells) == self._last + 1 and one.line != self._unended
+            if _is_a_cut_code(cells, at, measured, codes)
+        }
+
     def _may_be_short(self, row: Record) -> bool:
         """Whether a row ends in a number that is shorter than most of a column without fixed decimals.
 
@@ -168,6 +193,26 @@ def _is_a_spike(cells: list[str], at: int) -> bool:
     resolution = gcd(own, *before, *after)  # as of a sensor that counts in sixteenths
     jump = min(abs(one - own) for one in _in_parts(beside))
     return len(steps) >= _VALUES_MIN - 2 and jump > _SPIKE * max(resolution, *steps)
+
+
+def _is_a_cut_code(cells: list[str], at: int, measured: list[int], codes: set[str]) -> bool:
+    """Whether `cells[at]` begins a code beside it, and is far from the nearest of the `measured` cells."""
+
+    def is_suspect(row: int) -> bool:
+        beside = cells[max(row - 1, 0) : row + 2]
+        return any(one in codes and one.startswith(cells[row]) for one in beside)
+
+    if not is_suspect(at):
+        return False
+    place = bisect_left(measured, at)
+    near = measured[max(place - _NEAR_ROWS, 0) : place + 1 + _NEAR_ROWS]
+    if sum(cells[row] == cells[at] for row in near) > RARE_ROWS:
+        return False
+    others = [row for row in near if not is_suspect(row)]  # so that two cuts do not vouch for each other
+    own, *values = _in_parts([cells[row] for row in (at, *others)])
+    steps = [abs(b - a) for a, b in pairwise(values)]
+    allowed = _SPIKE * max([gcd(_PARTS, *values), *steps])
+    return all(abs(one - own) > allowed for one in values)
 
 
 def _in_parts(cells: list[str]) -> list[int]:

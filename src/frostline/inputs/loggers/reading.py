@@ -114,6 +114,7 @@ class _Reader:
 
     def values(self) -> Values:
         table, lines = self._table, self._lines()
+        self._faults |= self._ends.cut_codes(self._sound(self._rows), self._long and self._long.depth)
         self._faults |= self._ends.spikes(self._sound(self._rows), self._long and self._long.depth)
         if self._long:  # in which a missing value may have no row, so that a gap is no sign of a cut
             timed = self._timed(gathered(self._sound_lines(lines), self._rows, self._long, self._channels))

@@ -6,14 +6,18 @@ trusted: the mote is asked whether it still knows of each reading that had not s
 
 A row is *replaced* once the mote has taken other values for its logger and time, from another file. To offer
 it again would undo a mended value, and to pass over it would keep a wrong one, so the user is told.
+That file may be another user's, so the rows of a site file are also listed for all users (shared_rows.py).
 """
 
 import hashlib
 import os
+import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
+
+from frostline.inputs.loggers.shared_rows import TURN_DIGITS, Added, SharedRows
 
 _SAFE = "pending", "sealed", "fetched"
 _VOID = "expired", "unknown", "withdrawn"  # the last by `--again`
@@ -33,12 +37,14 @@ class Taken:
 
     Each line of its file has a payload's digest, its reading's id and a state. The last line of a digest
     counts. The line that adds a payload also has the two words of `slot_of`: one for its logger and time, and
-    one for its row's values.
+    one for its row's values. Its last word is its *turn*, which orders it among other users' payloads.
     """
 
-    def __init__(self, path: Path | None = None) -> None:
+    def __init__(self, path: Path | None = None, shared: SharedRows | None = None) -> None:
         self.trouble = ""  # why the file may lack some
-        self._path = path
+        self._path, self._shared = path, shared
+        self._turns: dict[str, int] = {}  # by digest
+        self._newest_turn = 0
         self._known: dict[str, tuple[str, str]] = {}
         self._pending: deque[bytes] = deque()  # oldest first
         self._is_of_this_life = False
@@ -54,6 +60,23 @@ class Taken:
                     self._known[words[0]] = words[1], words[2]
                     if words[4:] and len(words[4]) == len(words[3]):
                         self._last[words[3]] = words[4], words[0]
+                    if words[5:] and len(words[5]) == TURN_DIGITS:
+                        with suppress(ValueError):
+                            self._note_turn(words[0], int(words[5], 16))
+        self._learn_from_others()
+
+    def _note_turn(self, digest: str, turn: int) -> None:
+        self._turns[digest], self._newest_turn = turn, max(turn, self._newest_turn)
+
+    def _learn_from_others(self) -> None:
+        for one in self._shared.news() if self._shared else ():
+            if one.turn <= self._turns.get(one.digest, 0):
+                continue
+            self._note_turn(one.digest, one.turn)
+            if self._known.get(one.digest, ("", ""))[0] != one.reading:
+                self._known[one.digest] = one.reading, "pending"
+            if one.turn >= self._turns.get(self._last.get(one.slot, ("", ""))[1], 0):
+                self._last[one.slot] = one.values, one.digest
 
     def get(self, payload: bytes) -> tuple[str, str] | None:
         """The id and last known state of a payload's reading, or None if it was not taken or is known to be
@@ -64,10 +87,24 @@ class Taken:
 
     def add(self, payload: bytes, reading: str) -> None:
         self._pending.append(payload)
-        digest, slot = _digest(payload), self.slot_of(payload) if self.slot_of else ()
-        if slot:
-            self._last[slot[0]] = slot[1], digest
-        self._note({digest: (reading, "pending")}, slot)
+        digest = _digest(payload)
+        if not self.slot_of:
+            self._note({digest: (reading, "pending")})
+            return
+        self._learn_from_others()
+        slot, values = self.slot_of(payload)
+        turn = max(time.time_ns(), self._newest_turn + 1)  # so a clock that is set back does no harm
+        self._last[slot] = values, digest
+        self._note_turn(digest, turn)
+        self._note({digest: (reading, "pending")}, (slot, values, f"{turn:0{TURN_DIGITS}x}"))
+        if self._shared:
+            try:
+                self._shared.add(Added(digest, reading, slot, values, turn))
+            except OSError as error:
+                self.trouble = self.trouble or (
+                    f"cannot write {self._shared.path}: {error.strerror}. If other users submit files for"
+                    " this mote, let all write there, or give --again with a file that is to be the last"
+                )
 
     def claim(self, payloads: Iterable[bytes]) -> None:
         """Note that these payloads are of the file being submitted, so they replace none of its rows."""
@@ -78,12 +115,17 @@ class Taken:
         return self._rival_of(payload) is not None
 
     def _rival_of(self, payload: bytes) -> str | None:
-        """The digest of the payload that has replaced this one, unless the mote is known to have lost it."""
+        """The digest of the payload that has replaced this one, unless the mote has lost both.
+
+        A lost rival may still come home, so the user is told of it unless this payload goes in again.
+        """
         if not (self.slot_of and (known := self._known.get(_digest(payload)))) or known[1] == "withdrawn":
             return None
         slot, values = self.slot_of(payload)
         last, rival = self._last.get(slot, (values, ""))
-        return rival if last != values and rival not in self._own and self._known[rival][1] in _SAFE else None
+        if last == values or rival in self._own:
+            return None
+        return rival if known[1] in _SAFE or self._known[rival][1] in _SAFE else None
 
     def withdraw(self, payloads: Iterable[bytes]) -> None:
         """Mark these payloads as no longer taken, in the file too, so that a later run still offers them
@@ -118,6 +160,7 @@ class Taken:
 
     def check(self, payloads: Iterable[bytes], fate: Callable[[str], str]) -> None:
         """Ask the mote about these payloads, and forget those that expired or went with a wiped flash."""
+        self._learn_from_others()
         if not self._is_of_this_life:
             sealed = {
                 digest: reading for digest, (reading, state) in self._known.items() if state == "sealed"

@@ -41,6 +41,7 @@ class Erasure:
 
     def __init__(self, chip: Chip, readings: Readings, marks: Marks, pages: Stream, saved: Registers) -> None:
         self.before_drop: Callable[[Segment], None] | None = None
+        self.is_held_in_doubt: Callable[[], bool] = bool  # whether a receipt may have lapsed unseen
         self._chip = chip
         self._readings = readings
         self._stream = readings.stream
@@ -65,6 +66,8 @@ class Erasure:
         A move always copies a segment's first pending reading, so erasing a single held reading may free
         none.
         """
+        if self.is_held_in_doubt():
+            return []
         tallies = [(one, self._readings.tally_of(one)) for one in self._whole()]
         return [one for one, tally in tallies if tally.held > 1 or 0 < tally.held == tally.pending]
 

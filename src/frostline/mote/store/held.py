@@ -105,6 +105,13 @@ class HeldReadings:
             self._start, self._is_stale, self.version = start, True, self.version + 1
             self.refresh()
 
+    def note_doubt(self) -> None:
+        self._dates.note_doubt()
+
+    def is_in_doubt(self) -> bool:
+        """Whether a receipt may have lapsed unseen. No reading is then called held, or erased as such."""
+        return self._dates.is_in_doubt(self._start if self._is_stale else self._open_from)
+
     def are_free(self, first: int) -> bool:
         """Whether this boot may number its readings from `first` on, without reusing a pending or held
         reading's number.

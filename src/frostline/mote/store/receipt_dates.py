@@ -5,7 +5,8 @@ receipts *lapse* with the window. Their readings are then no longer held, and ma
 
 A *date* is a record in the log of pages. It says when the last receipt before it was written, by both the
 mote's monotonic time and its wall time, since only the second counts an outage. Either is enough for a
-receipt to lapse: a wrong clock can then only make the source keep more.
+receipt to lapse: a wrong clock can then only make the source keep more. Neither counts an outage whose time
+the board has lost, so a receipt from before a doubt of the clock proves nothing until the drone has come.
 """
 
 from frostline.formats.limits import HOUR_S
@@ -34,6 +35,15 @@ class ReceiptDates:
         self._since_wall_s = self._newest_wall_s
         self._is_read = False  # the log, up to the first date that has not lapsed
         self._due_s = self._due_wall_s = -1.0  # that date, if there is one
+        self._doubted_until = store.pages.end
+
+    def note_doubt(self) -> None:
+        """Note that the clock may have lost time since the last receipt."""
+        self._doubted_until = self._store.pages.end
+
+    def is_in_doubt(self, position: int) -> bool:
+        """Whether the receipt at `position` may be older than the clock shows. -1 stands for no receipt."""
+        return self._clock.is_in_doubt and 0 <= position < self._doubted_until
 
     def note_receipt(self) -> None:
         self._newest_s, self._newest_wall_s = self._clock.monotonic_s, self._clock.wall_s
