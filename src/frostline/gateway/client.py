@@ -99,7 +99,7 @@ class Client:
     ) -> None:
         self._credential = credential
         self._proof = own_key and proof_of(own_key, credential.token)
-        self._rate = 0.0  # the most bytes a second that a call on this connection has carried
+        self._rate = 0.0  # the most bytes a second that a call has carried since the last failure
         self._url = urlsplit(credential.url)
         self._timeout_s = timeout_s
         self._connection: http.client.HTTPConnection | None = None
@@ -139,9 +139,13 @@ class Client:
         self._connection, self._rate = None, 0.0
 
     def _close_if_hung_up(self) -> None:
-        """Close the idle connection if the office has closed its end, which makes the socket readable."""
+        """Close the idle connection if the office has closed its end, which makes the socket readable.
+
+        That says nothing against the uplink, so its speed stays known.
+        """
         if self._connection and (not (sock := self._connection.sock) or select.select([sock], [], [], 0)[0]):
-            self.close()
+            self._connection.close()
+            self._connection = None
 
     def _connect(self, wait_s: float) -> http.client.HTTPConnection:
         host, port = self._url.hostname or "", self._url.port

@@ -89,9 +89,13 @@ def merge_office_files(archive: Path, others: list[Path], survey: Survey) -> lis
     """
     with closing(Store(archive, survey)) as store:
         lines = [store.repair] * bool(store.repair)
-        for other in others:
+        for place, other in enumerate(others):
             try:
-                lines += _merge(store, other, survey)
+                added, lost = _merge(store, other, survey)
+                for earlier in others[:place] if lost else ():  # which may be a sound copy of the same file
+                    _merge(store, earlier, survey)
+                lines.append(f"{store.path}: gained {added:,} readings that came by gateways, from {other}")
+                lines += [f"{other} has lost {lost:,} readings that this file may lack too"] * bool(lost)
             except sqlite3.Error as error:
                 raise UserError(
                     f"cannot add all of {other} to {store.path} ({error}); make room on its disk, or stop"
@@ -100,8 +104,9 @@ def merge_office_files(archive: Path, others: list[Path], survey: Survey) -> lis
     return lines
 
 
-def _merge(store: Store, other: Path, survey: Survey) -> list[str]:
-    added = lost = 0
+def _merge(store: Store, other: Path, survey: Survey) -> tuple[int, int]:
+    """Add the other file's readings, and the places of its lost ones. Return how many of each."""
+    added, lost, last = 0, 0, store.last_number()
     with closing(OfficeReader(other, survey)) as reader:
         reader.check()
         if reader.head.fingerprint != fingerprint_of(survey):
@@ -109,10 +114,9 @@ def _merge(store: Store, other: Path, survey: Survey) -> list[str]:
         for rows in _rows_of(reader):
             sound = [row for row in rows if not is_lost(row) and is_signed(survey, row)]
             added += store.add_copies(sound, reader.head.id)
-            lost += sum(not (row[0] and store.arrival(row[1], row[0])) for row in rows if is_lost(row))
+            lost += store.add_losses(list(filter(is_lost, rows)), reader.head.id, last)
     store.settle()
-    lines = [f"{store.path}: gained {added:,} readings that came by gateways, from {other}"]
-    return lines + [f"{other} has lost {lost:,} readings that this file may lack too"] * bool(lost)
+    return added, lost
 
 
 def _rows_of(reader: OfficeReader) -> Iterator[list[Row]]:

@@ -12,8 +12,9 @@ import logging
 import sqlite3
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
+from functools import cache
 
 from frostline.drone.archive.office_file import Arrival
 from frostline.errors import UserError
@@ -171,12 +172,11 @@ class Publisher:
         """
         messages: _Messages = []
         with self._turn:
-            reader = self._reader()
+            reader, numbers_of = self._reader(), cache(self._store.serial_numbers)
             datings = self._datings([one for _, one in arrivals if one], reader)
-            for number, one in arrivals:
+            for item, number, one in self._with_reordered(arrivals, reader):
                 if not one or one.reading in datings:
-                    message = reader.values_of((one,), datings[one.reading]) if one else None
-                    messages.append((Item(0, number), message))
+                    messages.append((item, reader.values_of((one,), datings[one.reading]) if one else None))
                     continue
                 is_a_part, parts = reader.other_parts(one), [one]
                 is_needed = is_a_part or (self._sink.keeps_points and reader.has_its_own_time(one))
@@ -187,10 +187,23 @@ class Publisher:
                         others = [other for _, other in same if other.payload != one.payload]
                         parts = reader.completed_by(one, others)
                 if parts and self._sink.keeps_points:
-                    messages.append((Item(0, number), reader.revised(parts, [other for _, other in same])))
+                    messages.append((item, reader.revised(parts, [other for _, other in same], numbers_of)))
                 elif parts:
-                    messages.append((Item(0, number), reader.values_of(tuple(parts))))
+                    messages.append((item, reader.values_of(tuple(parts))))
         return messages
+
+    def _with_reordered(
+        self, arrivals: Sequence[tuple[int, Arrival | None]], reader: Reader
+    ) -> Iterator[tuple[Item, int, Arrival | None]]:
+        """Yield each reading, after its item and number. For a database, the readings whose order it has
+        settled follow it, under the same item.
+        """
+        for number, one in arrivals:
+            yield (item := Item(0, number)), number, one
+            if one and self._sink.keeps_points and reader.goes_by_order(one.mote):
+                for came, other in self._store.ordered_by(number, one):
+                    if other and (reader.other_parts(other) or reader.has_its_own_time(other)):
+                        yield item, came, other
 
     def _datings(self, arrivals: list[Arrival], reader: Reader) -> dict[str, Dating]:
         """What visits have shown of the times of those readings that only their motes' clocks date."""

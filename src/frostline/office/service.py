@@ -49,6 +49,7 @@ class Service:
         self.office = office
         self.disk_alarm: Event | None = None  # while nothing can be saved. It is published from memory
         self._unsaved_alarm: Event | None = None
+        self._owes_readings = False  # the last upload that had any was not saved
         self._store, self._now_s, self._admitted, self._on_news = store, now_s, admitted, on_news
         self.turn = threading.Lock()  # held while the memory changes, and while a publisher reads records
         self._saved = copy_of(office.memory)
@@ -67,12 +68,15 @@ class Service:
             if not is_admitted():
                 raise Withdrawn
             now_s = self._look_at_the_clock()
-            new = self._save(self.office.accept(checked, now_s, self._earliest_sent_s(gateway)), gateway)
+            outcome = self.office.accept(checked, now_s, self._earliest_sent_s(gateway))
+            self._owes_readings |= bool(outcome.readings)
+            new = self._save(outcome, gateway)
         try:
             self._store.settle()  # which may wait for a reader, so alarms must be free to go meanwhile
         except sqlite3.Error as error:
             raise self._not_saved(error, self.office.memory.at_s) from error
-        if self.disk_alarm:  # a tick may fit where no upload does
+        self._owes_readings &= not outcome.readings
+        if self.disk_alarm and not self._owes_readings:  # a tick or a heartbeat may fit where no reading does
             _log.warning("%s takes writes again", self._store.path)
             self.disk_alarm = None
         return new

@@ -3,26 +3,32 @@
 import sqlite3
 from collections.abc import Sequence
 from contextlib import suppress
+from itertools import count, takewhile
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import msgspec
+import numpy as np
+from numpy.typing import NDArray
 
 from frostline.drone.archive import Archive, open_archive, open_for_flight, series
 from frostline.drone.archive.office_access import OfficeWriter
 from frostline.drone.archive.office_file import (
     ARRIVALS,
+    NOBODY,
     TIME_OF_RECORD,
     Arrival,
     OfficeHead,
     add_arrivals,
     is_sound,
     last_number,
+    note_extent,
     office_file_of,
 )
 from frostline.drone.archive.tables import UNREADABLE, Row
 from frostline.errors import UserError
-from frostline.formats.reading import describe_reading, is_marked_urgent, stamp_s_of
+from frostline.formats.numbers import number_in
+from frostline.formats.reading import describe_reading, is_marked_urgent, salt_of, stamp_s_of
 from frostline.formats.survey import Survey
 from frostline.geo.places import Places
 from frostline.office.alarms import Event
@@ -164,6 +170,28 @@ class Store:
         rows = self._run(f"{query} ORDER BY at_s, reading", (one.mote, one.payload[4:8])).fetchall()
         return [(number, found) for number, found in _numbered(rows) if found]
 
+    def serial_numbers(self, mote: int) -> NDArray[np.int64]:
+        """The serial numbers of the mote's readings, in order and once each."""
+        rows = self._run("SELECT reading FROM readings WHERE mote = ? AND payload NOTNULL", (mote,))
+        return np.unique(np.array([_serial_number(reading) for (reading,) in rows.fetchall()], np.int64))
+
+    def ordered_by(self, number: int, one: Arrival) -> list[tuple[int, Arrival | None]]:
+        """The readings that this one has proved to be later than another of the same time of measurement.
+
+        It proves that if it came late, and closed the last gap between their serial numbers.
+        """
+        own, earlier = _serial_number(one.reading), "FROM readings WHERE mote = ? AND +number < ?"
+        newer = self._run(f"SELECT reading {earlier} AND at_s >= ?", (one.mote, number, one.at_s)).fetchall()
+        if own + 1 not in (_serial_number(reading) for (reading,) in newer):
+            return []
+        query = f"SELECT reading, {TIME_OF_RECORD}, number {earlier} AND payload NOTNULL"
+        rows = {_serial_number(row[0]): row for row in self._run(query, (one.mote, number)).fetchall()}
+        times = {rows[below][1] for below in takewhile(rows.__contains__, count(own - 1, -1))}
+        later = [rows[above] for above in takewhile(rows.__contains__, count(own + 1))]
+        return [
+            found for _, time, came in later if time in times for found in self.arrivals_after(came - 1, 1)
+        ]
+
     def set_aside(self, key: str, item: Item, why: str) -> None:
         """Note that the destination has not got this item, though it may go on to later ones."""
         query = "INSERT INTO set_aside VALUES (?, ?, ?, ?) ON CONFLICT DO UPDATE SET why = excluded.why"
@@ -183,7 +211,19 @@ class Store:
     # The archive beside it
 
     def datings(self, arrivals: Sequence[Arrival]) -> dict[str, Dating]:
-        """The times that an export would give those of these readings whose clocks were wrong, by id."""
+        """The times that an export would give those of these readings whose clocks were wrong, by id.
+
+        While the archive cannot be read, a fresh reading goes by its stamp, as it does between flights. A
+        flight may have found the clock of an older one wrong, so its time is in doubt.
+        """
+        try:
+            return self._datings(arrivals)
+        except (UserError, *UNREADABLE):
+            return {
+                one.reading: Dating(one.at_s, True) for one in arrivals if one.came_s - one.at_s > _FRESH_S
+            }
+
+    def _datings(self, arrivals: Sequence[Arrival]) -> dict[str, Dating]:
         found: dict[str, Dating] = {}
         if not self.archive.exists():
             return found
@@ -221,12 +261,43 @@ class Store:
 
     def add_copies(self, rows: Sequence[Row], file_id: int) -> int:
         """Add sound rows of the office's file that has this id. Return how many this file lacked."""
+        query = f"SELECT reading, number FROM readings WHERE mote = {NOBODY}"
         with self._writing():
-            numbers = [row[-1] for row in rows] if file_id == self._head().id else None
+            places, is_own = dict(self._run(query).fetchall()), file_id == self._head().id
+            numbers = [places.get(_place_in(file_id, row), row[-1] * is_own) for row in rows]
             return len(add_arrivals(self._connection, [Arrival._make(row[:-2]) for row in rows], numbers))
+
+    def add_losses(self, rows: Sequence[Row], file_id: int, last: int) -> int:
+        """Add lost rows of the office's file that has this id. Return how many this file may lack.
+
+        `last` is this file's last number before the merge. Up to that, a copy of it has the same readings.
+        """
+        query, lacking = "INSERT OR IGNORE INTO readings (reading, mote, at_s) VALUES (?, ?, ?)", 0
+        with self._writing():
+            shared = last * (file_id == self._head().id)
+            for row in rows:
+                if row[1] == NOBODY and row[-1] <= shared:
+                    lacking += not any(one for _, one in self.arrivals_after(row[-1] - 1, 1))
+                elif row[1] == NOBODY or not self.arrival(row[1], row[0]):
+                    self._run(query, (row[0] or _place_in(file_id, row), *row[1:3]))
+                    lacking += 1
+            note_extent(self._connection)
+        return lacking
+
+    def last_number(self) -> int:
+        return last_number(self._connection)
 
     def _head(self) -> OfficeHead:
         return OfficeHead(*self._run("SELECT * FROM head").fetchone())
+
+
+def _place_in(file_id: int, row: Row) -> str:
+    """The name of a merged lost row whose reading is unknown, by which a sound copy of its file finds it."""
+    return f"{file_id}:{row[-1]}"
+
+
+def _serial_number(reading: str) -> int:
+    return number_in(salt_of(reading))
 
 
 def _numbered(rows: list[Any]) -> list[tuple[int, Arrival | None]]:

@@ -8,7 +8,7 @@ A *record* is one row of a logger's values, and may take several readings, which
 file* is where the user describes the survey's boreholes and other sensors.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from datetime import UTC, datetime
 from functools import lru_cache
@@ -18,6 +18,7 @@ from typing import Literal
 import msgspec
 import numpy as np
 from msgspec import Struct
+from numpy.typing import NDArray
 
 from frostline.drone.archive import Readings
 from frostline.drone.archive.office_file import Arrival
@@ -114,14 +115,29 @@ class Reader:
             return []
         return [*parts.values(), one]
 
-    def revised(self, parts: Sequence[Arrival], of_its_time: Sequence[Arrival]) -> Values:
-        """The message for a database, given all of the mote's readings with that time, its `parts` too."""
+    def goes_by_order(self, mote: int) -> bool:
+        """Whether the site file picks among the rival values of some station on this mote."""
+        deployed = self._site.by_mote.get(mote, ()) if self._site else ()
+        return any(one.keep for station, _ in deployed for one in station.corrections)
+
+    def revised(
+        self,
+        parts: Sequence[Arrival],
+        of_its_time: Sequence[Arrival],
+        numbers_of: Callable[[int], NDArray[np.int64]],
+    ) -> Values:
+        """The message for a database, given all of the mote's readings with that time, its `parts` too.
+
+        `numbers_of` returns the serial numbers of all of a mote's readings, which show the rivals' order.
+        """
         message = self.values_of(tuple(parts))
         if len(of_its_time) == len(parts) or message.time_in_doubt or message.kind == "payload":
             return message
         revised = msgspec.convert(msgspec.to_builtins(message), Revised)
         if self._site and message.time and (station := self._site.stations.get(message.station)):
-            _, series, *_ = history_of(self._site, station, self._holdings(_as_readings(of_its_time)))
+            numbers = numbers_of(message.mote) if self.goes_by_order(message.mote) else None
+            holdings = self._holdings(_as_readings(of_its_time))._replace(numbers=numbers)
+            _, series, *_ = history_of(self._site, station, holdings)
             time_s = datetime.fromisoformat(message.time).timestamp()
             for row in np.flatnonzero(series.times_s == time_s).tolist():
                 for channel, value, flag in _cells(series, row):

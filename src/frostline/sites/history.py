@@ -57,6 +57,9 @@ class Holdings(NamedTuple):
     metadata: SurveyMetadata
     layouts: dict[int, NDArray[np.uint32]] | None = None  # of each reading, by mote that has been read
     visits: Visits = NO_VISITS
+    numbers: NDArray[np.int64] | None = (
+        None  # of all the readings of one mote, if `columns_of` gives only some
+    )
 
     @classmethod
     def of(cls, archive: Archive, metadata: SurveyMetadata) -> "Holdings":
@@ -160,7 +163,7 @@ def history_of(site: Site, station: Station, holdings: Holdings) -> History:
     for layout in np.intersect1d(found, list(station.origins)).tolist():
         layouts.setdefault(origin := station.origins[layout], []).append(layout)
         revisions[found == layout] = origin.revision
-    order = order_of(readings, revisions, by_s)
+    order = order_of(readings, revisions, by_s, holdings.numbers)
     others = np.flatnonzero(~np.isin(found, list(station.origins)))
     others = others if holdings.metadata.probe else others[np.isin(found[others], list(site.probes))]
     disowned = [mote for mote in station.motes if _is_anothers(site, mote, holdings)]

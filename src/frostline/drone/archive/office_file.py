@@ -140,7 +140,10 @@ def add_arrivals(
         place = own and own[-1:]
         if number := next(known, None):
             if own:
-                connection.execute(f"DELETE {nameless}", (number,))
+                if connection.execute(f"DELETE {nameless}", (number,)).rowcount and own[-1] < number:
+                    # The row moves up, since the last number must never fall.
+                    connection.execute("UPDATE readings SET number = ? WHERE number = ?", (number, own[-1]))
+                    place = (number,)
             else:
                 place = connection.execute(f"SELECT number {nameless}", (number,)).fetchone()
         if own and own[0] == one.reading and is_sound(own):
