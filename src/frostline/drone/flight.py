@@ -626,6 +626,7 @@ class Flight:
         self.replaced.update(paused.replaced)
         self.twins.update(paused.twins)
         self._context.own_boards.update(paused.answered - paused.twins)
+        self._context.sized.update(paused.answered)
         self._counted |= {visit.mote for visit in paused.visits if visit.state == "current"}
         self._without_key |= paused.without_key
         if check := self._context.backup_check:

@@ -189,6 +189,10 @@ class Haul:
         page = self._known(name)
         return page is not None and bool(page.marked_sealed | page.said_sealed.twice)
 
+    def sealed_pages(self) -> list[bytes]:
+        """The pages that are known to have sealed, in the weeks of which motes have listed any."""
+        return list(filter(self.has_sealed, list(self._pages)))
+
     def note(self, mote: int, heads: Iterable[Item], now_s: float) -> None:
         """Record which shares a mote holds, and what it has heard of their pages' outcomes."""
         held, sealed, outcomes = defaultdict[bytes, int](int), defaultdict[bytes, int](int), {}

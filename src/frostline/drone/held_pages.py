@@ -8,12 +8,13 @@ these signs among the motes that it has met, and leaves a `Debt` for the others 
 1. It knows of an unsealed page that it has not decoded.
 2. Most of its motes could not seal for a time, so the rest may have been apart, with pages of their own.
 3. The numbers of an unmet source's readings have a hole, which the source may have erased.
-4. No page has sealed lately, so nothing shows that the mesh is still joined.
+4. No page sealed for a time, so nothing shows that the mesh was joined then.
 
 An *open* page is one that could not seal in its own round.
 """
 
 from collections.abc import Collection, Iterator, Mapping
+from itertools import pairwise
 
 from frostline.drone.archive import Archive
 from frostline.drone.archive.sources import accounts_of
@@ -58,19 +59,18 @@ class HeldPages:
         """
         members = rosters.members
         unmet = {mote for mote in members.in_service(self._survey) if mote in members.standing} - set(met)
-        sealed_s = max(map(_named_s, filter(self._haul.has_sealed, self._pages())), default=0)
-        earlier = [
+        since_s = max(self._fetched_s, min((self._emptied_s.get(mote, 0) for mote in unmet), default=0))
+        earlier = [  # but for the pauses in a time that this flight looks at again
             one
             for one in rosters.deadline.debts
-            if one.found_s + self._window_s >= self._at_s and not (one.is_quiet and sealed_s > one.found_s)
+            if one.found_s + self._window_s >= self._at_s and not (one.is_quiet and one.since_s >= since_s)
         ]
-        since_s = max(self._fetched_s, min((self._emptied_s.get(mote, 0) for mote in unmet), default=0))
         own = Debt(since_s, self._at_s, sorted(unmet), sorted(self._undecoded(met, erased, since_s)))
         are_few = len(unmet) <= self._too_few  # so that only the pages which it knows of can be held
         if are_few or own.pages or self._could_not_seal(since_s) or self._has_holes(unmet, since_s):
             earlier.append(own)
-        elif sealed_s < self._at_s - _MARGIN_S:
-            earlier.append(own._replace(since_s=max(since_s, sealed_s), is_quiet=True))
+        elif (paused_s := self._first_pause_s(since_s)) is not None:
+            earlier.append(own._replace(since_s=paused_s, is_quiet=True))
         return list(self._unpaid(earlier, unmet))
 
     def awaited(self, debts: Collection[Debt]) -> list[int]:
@@ -87,8 +87,17 @@ class HeldPages:
             if len(motes) > self._too_few or (motes and pages):
                 yield one._replace(unmet=motes, pages=pages)
 
-    def _pages(self) -> set[bytes]:
-        return {page for log in self._logs.values() for series in log.series for page in series}
+    def _first_pause_s(self, since_s: float) -> float | None:
+        """When the first long time without a seal began, from `since_s` on, or None if there was none.
+
+        Later seals say nothing of that time. One that ended before the window is past help.
+        """
+        sealed_s = map(_named_s, self._haul.sealed_pages())
+        times_s = [since_s, *sorted(one for one in sealed_s if since_s < one < self._at_s), self._at_s]
+        for from_s, until_s in pairwise(times_s):
+            if until_s - from_s > _MARGIN_S and until_s > self._at_s - self._window_s:
+                return from_s
+        return None
 
     def _undecoded(self, met: Collection[int], erased: Collection[bytes], since_s: float) -> set[bytes]:
         """The open pages that are lacking, and that may be held. An old name may be a slow clock's."""

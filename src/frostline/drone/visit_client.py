@@ -37,7 +37,7 @@ from frostline.formats.numbers import number_in
 from frostline.formats.reading import IN_DOUBT
 from frostline.formats.records import parse_setting
 from frostline.formats.refusals import parse_spells
-from frostline.formats.survey import Survey
+from frostline.formats.survey import HOUR_S, Survey
 from frostline.formats.version import FORMAT, NewerFormat
 from frostline.formats.visit import (
     STAMP_MAX,
@@ -169,6 +169,7 @@ class VisitContext:
     expect: Expect = lambda _mote, _exchange: None
     twins: set[int] = field(default_factory=set)  # the motes that are sure that another device has their id
     own_boards: set[int] = field(default_factory=set)  # the motes that have answered from no dismissed board
+    sized: set[int] = field(default_factory=set)  # the motes whose sizings this flight has asked about
     take_off_s: int = 0
     flight: int = 0  # its number in the archive
     pace: float = 1  # survey seconds to a real one, in a testbed whose clock is not held for a flight
@@ -714,18 +715,34 @@ class VisitClient:
         """
         context, sizings = self._context, self._context.rosters.sizings
         is_resized = self.freshness.marks & visit.IS_RESIZED
-        if not is_resized and sizings.note_mote(self.mote, None):
-            context.keep_news(True)
+        context.sized.add(self.mote)
+        if not is_resized:
+            self._note_sizing(None)
+        elif len({window_hours for window_hours, _, _ in sizings.made_sizings}) > 1:
+            # It may have gone back to an earlier change, which the offer would hide.
+            self._note_sizing(sizing_in((yield from self._ask(_WHICH_SIZING, Data)).raw))
         if not (is_resized or sizings.made_sizings):
             return
         for _ in range(2):  # again if the mote has shown a change that is news
             survey = sizings.applied_to(context.survey)
             offered = signed(survey, sizing_of(survey)) if sizings.made_sizings else _WHICH_SIZING
             told = sizing_in((yield from self._ask(offered, Data)).raw)
-            if sizings.note_mote(self.mote, told if told and is_signed(survey, told) else None):
-                context.keep_news(True)
+            self._note_sizing(told)
             if sizings.applied_to(survey) == survey or told == offered:
                 return
+
+    def _note_sizing(self, told: visit.Sizing | None) -> None:
+        """Record the sizing on the mote's flash.
+
+        Whatever took a longer window from this mote may have taken it from those that the flight has not met.
+        """
+        context, sizings = self._context, self._context.rosters.sizings
+        sizing = told if told and is_signed(context.survey, told) else None
+        window_s = sizing.window_hours * HOUR_S if sizing else context.survey.windows.first_s
+        if sizings.shortest_window_s([self.mote]) > window_s:
+            sizings.forget_all_but(context.sized)
+        if sizings.note_mote(self.mote, sizing):
+            context.keep_news(True)
 
     def _hand_key(self, epoch: int) -> Dialogue[bool]:
         """Send the mesh key with this version number (`epoch`), and return whether the mote has it.

@@ -10,6 +10,7 @@ Invariants:
 - A longer window is promised only while every mote that a seal may count is known to have it on its flash,
   and only for the pages that the last of them still had to keep when it got it. If a mote then turns out to
   lack it, that promise ends for good, and a later landing may begin another.
+- A mote that has lost a window shows that others may have. None is then known to have it until it is met.
 
 In a merge, the sizings and the lengthenings are pooled. A mote's sizing is that of its likely last visit.
 """
@@ -48,6 +49,9 @@ class Sizings(Struct):
             self.note_made(sizing)
             self.mote_sizings[mote] = sizing[:3]
         return before is not None and not self.has(mote, Sizing(*before))
+
+    def forget_all_but(self, motes: Collection[int]) -> None:
+        self.mote_sizings = {mote: one for mote, one in self.mote_sizings.items() if mote in motes}
 
     def has(self, mote: int, sizing: Sizing) -> bool:
         return mote in self.mote_sizings and Sizing(*self.mote_sizings[mote]).covers(sizing)
