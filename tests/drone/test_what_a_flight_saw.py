@@ -5,7 +5,9 @@ import json
 import pytest
 
 from frostline.assessment.archive_view import ArchiveView
-from frostline.drone.archive import open_archive
+from frostline.drone.archive import Archive, open_archive
+from frostline.drone.flight import Flight
+from frostline.drone.state.deadline import Deadline
 from frostline.exports.metadata import SurveyMetadata
 from tests.support.drone.teams import Teams
 from tests.support.statements import Field
@@ -55,6 +57,26 @@ def test_a_gap_stays_open_until_a_flight_has_met_every_mote_of_the_roster(tmp_pa
         assert field.facts("--trust-clock", *options)["open_gaps"]
     facts = field.facts("--trust-clock")
     assert facts["gaps"] and not facts["open_gaps"]
+
+
+def test_a_gap_that_an_earlier_release_gave_up_is_tried_again(tmp_path, monkeypatch):
+    """Release 0.6.0 took any real flight for one that had tried all motes."""
+    options = "--motes", 8, "-k", 20, "--quorum", 4, "--holders", 3, "--window-hours", 6
+    field, near = Field(tmp_path, monkeypatch, options), range(4)
+    with pytest.MonkeyPatch.context() as earlier:
+        earlier.setattr(Flight, "_has_tried_all", lambda _: True)
+        earlier.setattr(Deadline, "note_gaps_retried", lambda _: None)
+        earlier.setattr(Archive, "retry_gaps", lambda _: None)
+        field.fly("--trust-clock")
+        field.log(3, 7)
+        field.restart(*field.all, wipes=True)
+        for hours in 1, 8, 1:
+            field.log(hours, 0)
+            facts = field.facts("--trust-clock", route=near)
+        assert facts["gaps"] and not facts["open_gaps"]
+    assert field.facts("--trust-clock", route=near)["open_gaps"]
+    field.fly("--trust-clock")
+    assert not field.facts("--trust-clock")["open_gaps"]
 
 
 def test_a_third_teams_visit_does_not_hide_when_a_roll_call_was_missed(tmp_path, monkeypatch):

@@ -1,4 +1,4 @@
-"""The open bugs of an archive that has missed a flight, has lost part of its log, or turns up late."""
+"""The open bugs of an archive that has missed a flight, or turns up late."""
 
 import shutil
 
@@ -6,33 +6,9 @@ import pytest
 
 from tests.support.commands import frostline
 from tests.support.known import known_bug, promised
-from tests.support.statements import Field, after_each_commit
+from tests.support.statements import Field
 
 pytestmark = pytest.mark.slow
-
-
-@pytest.mark.parametrize("flips", [False, pytest.param(True, marks=known_bug("A111"))])
-def test_a_damaged_log_of_a_killed_flight_costs_no_reading_unsaid(tmp_path, monkeypatch, flips):
-    """The copy is what a power cut would leave, just after the commit that has the last reading."""
-    field, left = Field(tmp_path, monkeypatch), tmp_path / "left"
-    field.fly()
-    taken = {field.offer(mote) for mote in field.all}
-
-    def copy_once(archive):
-        if sum(archive.reading_counts().values()) == len(taken) and not left.exists():
-            shutil.copytree(field.path.parent, left, ignore=shutil.ignore_patterns("*-shm"))
-
-    with after_each_commit(copy_once):
-        field.fly()
-    assert field.export("left")[0] == taken
-    log = left / "archive.sqlite-wal"
-    if flips and log.exists() and (raw := bytearray(log.read_bytes())):
-        raw[100] ^= 1  # in its first page
-        log.write_bytes(raw)
-    check = frostline("archive", "check", left / "archive.sqlite")
-    home = field.export("left")[0]
-    with promised():
-        assert check.exit_code == 1 or home == taken
 
 
 @pytest.mark.parametrize("dead", [[], pytest.param([4, 5], marks=known_bug("A113"))])

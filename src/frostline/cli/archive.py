@@ -14,6 +14,7 @@ from frostline.drone.archive import ARCHIVE, Archive, open_archive
 from frostline.drone.archive.checking import check_archive
 from frostline.drone.archive.file import awaits_upgrade, log_lines, mend, sole_flight
 from frostline.drone.archive.images import LOG, beside, is_blank
+from frostline.drone.archive.log_damage import log_faults
 from frostline.drone.archive.office_file import office_file_of
 from frostline.drone.archive.office_repair import is_office_file
 from frostline.drone.coverage import id_ranges, name_spans
@@ -93,6 +94,7 @@ def check(given: Path, is_mended: bool, as_json: bool) -> None:
             offices = {
                 one: check_office_file(one, survey, opened) for one in office_files_beside(path, survey)
             }
+    damage += log_faults(path)
     damage += [fault for one in offices.values() for fault in one.faults]
     faults = list(damage)
     if found.forged:

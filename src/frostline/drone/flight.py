@@ -198,6 +198,9 @@ class Flight:
             )
             if setup.geography != UNKNOWN:
                 archive.keep_geography(setup.geography)
+            if self._is_real and not self.rosters.deadline.has_retried_gaps:
+                archive.retry_gaps()
+                self.rosters.deadline.note_gaps_retried()
         if self._is_real and not self.rosters.clocks.in_the_air_s:  # an earlier release did not note them
             for at_s, heard_s in archive.times_in_the_air():
                 self.rosters.clocks.note_in_the_air(date_of(at_s), date_of(heard_s))

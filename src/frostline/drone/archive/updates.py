@@ -316,6 +316,10 @@ class Archive(Queries):
         self._run("DELETE FROM awaiting_seal WHERE name = ?", (packed,))
         self._run("UPDATE batches SET sealed = 1 WHERE period = ? AND name = ?", (period_of(packed), packed))
 
+    def retry_gaps(self) -> None:
+        """Have flights try again to fill the gaps that earlier ones gave up."""
+        self._run("UPDATE flights SET given_up_s = 0 WHERE given_up_s > 0")
+
     def end_flight(
         self, cover: Cover, missing: Iterable[MissingBatch], window_start_s: int, tried_all: bool
     ) -> None:

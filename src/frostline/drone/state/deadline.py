@@ -50,6 +50,7 @@ class Deadline(Struct):
     claimed_s: float = 0  # the last take-off that left nothing, by the word of motes that were newly met
     debts: list[Debt] = []
     stalled: set[int] = set()  # the motes whose last rounds had sealed nothing, when flights last met them
+    has_retried_gaps: bool = False  # those that an earlier release gave up, perhaps after meeting few motes
 
     @property
     def held_since_s(self) -> float:
@@ -61,6 +62,9 @@ class Deadline(Struct):
 
     def note_stalled(self, motes: set[int]) -> None:
         self.stalled = motes
+
+    def note_gaps_retried(self) -> None:
+        self.has_retried_gaps = True
 
     def void_since(self, since_s: int) -> None:
         """Record that the flights since `since_s` may have left sealed readings behind, and so move no
@@ -154,3 +158,4 @@ class Deadline(Struct):
         self.emptied_s = min(team.emptied_s for team in teams)
         self.debts = [one for one, _ in groupby(sorted(one for team in teams for one in team.debts))]
         self.stalled = set[int]().union(*(team.stalled for team in teams))
+        self.has_retried_gaps = all(team.has_retried_gaps for team in teams)
