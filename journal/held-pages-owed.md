@@ -20,16 +20,25 @@ A sealed page shows that fewer than a quorum were absent from its round, so no o
 1. One of them has the page, or is its source and lists it as erased.
 2. They stored pages of their own that could not seal.
 3. They stored nothing, the partition has healed, and the source has sealed later readings. Its numbers then have a hole.
-4. They stored nothing, and nothing has sealed since.
+4. They stored nothing, so the seals paused for as long as the split lasted.
 
 Each sign leaves a *debt* in the survey state: the motes that are still unmet, and the time from which the deadline counts. Later flights pay it, one route at a time.
-The fourth sign is also what a quiet survey shows. So it only counts the window from the last seal, ends at the next seal, and asks for no flight until half of the window has passed.
+The fourth sign is also what a quiet survey shows. So it only counts the window from the start of a pause of over two hours, and asks for no flight until half of the window has passed.
+At first that debt ended at the next seal, on the wrong guess that the source's numbers would then show a hole. A source that has died or is still cut off seals nothing more, and in a test its 20 erased readings were lost.
 
 ## What it costs
 - After a partition or a landslide, flights must meet all but a quorum of the roster, or call the roll, before the deadline moves.
-- A survey whose loggers read less often than every two hours gets its deadline from the last seal, if a flight leaves more than a quorum unmet.
+- A survey whose seals pause for over two hours, as when its loggers read less often than that, must meet all but a quorum of the roster to move the deadline past the pause.
 - A thin page of a small cut-off group looks like a held one to a flight that cannot decode it, and so may ask for more motes than it needs.
 
 ## What is left
-A source that erases its held readings, heals and then dies or restarts before it seals another reading leaves no hole. If the met side was also idle during the partition and has sealed since, no sign remains.
+No sign remains if the met side was idle during a split that fell between two seals or flights at most two hours apart, and the source erased its held readings and has sealed nothing since (`tests/known/test_short_splits.py`).
+To the motes that were met, that is just like a mesh that was never split. These ways to close it were not built:
+
+| option | why not |
+| --- | --- |
+| Count shorter pauses | Hourly loggers pause for an hour, so every flight would have to meet all but a quorum |
+| Owe every unmet source that has fallen silent or restarted | A large survey always has some, and a source's first readings would still show nothing |
+| Let the holders say in later rounds that they have an unfetched held page | It would close the case once a holder has rejoined, and is the one to try next. It changes the votes and the log of pages |
+
 A flight that is killed forgets the signs that it saw, but moves no deadline either.

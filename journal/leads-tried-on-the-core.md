@@ -8,6 +8,7 @@ Those that did repeat are [A110](bugs/a110-no-warning-after-a-missed-flight.md),
 - **Readings that are taken during a visit are named `missing`.** Three motes took 30 readings a second between them during a flight, and none was named. That visit was short, and no slow one was tried.
 - **Flights that tell no mote the time let a light load fill the flash.** Six flights over half of eight motes ended out of reach, at half of k and the longest window. Sealing went on for 79 hours. In one process it also did at a tenth of k. Only quorums of up to six were tried, and heads weigh more with a larger one.
 - **After a longer window, visits are no longer recorded and a light load fills the flash.** The window grew from 2 hours to 15, at 35% of k. Sealing went on for 76 hours, and over half of the room stayed free.
+- **A later sortie forgets the undecoded batches of a partly decoded page.** This was tried only in one process, after the fix of [A102](bugs/a102-held-pages-pass-the-deadline.md), which had already mended it. `tests/drone/test_obeying_the_deadline.py` has the case.
 
 ## What else held
 - Seven motes on co-processors took 535 readings in 17 hours, through kills, a rollback, and a restart and a pause of the emulator. All sealed and came home, and no hour was falsely `complete`.

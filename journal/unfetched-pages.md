@@ -24,6 +24,12 @@ Pages that had left the window while the mote was sure of it are exempt, since n
 
 The first version made two wrong guesses. It took news of any visit to mean that earlier pages were fetched ([M80](bugs/m80-a-short-flight-freed-pages.md)), and a first boot to be the first ([M81](bugs/m81-a-first-image-again.md)).
 
+## The drone's part
+A visit gave a restored or wiped mote its longer window again, and the drone went on believing that all the others had it. Now a mote that has lost a window makes the drone forget the settings of every mote that this flight has not met.
+If the flight goes on to meet them all, nothing changes. Otherwise the longer window lapses as it does for any mote that lacks it, and begins anew once all have been met. To end it at once would have shortened the window even of a flight over all motes.
+After two changes of the window, a visit asks which one the mote has before it offers the newest, at the cost of one more request. `test_through_changes_of_the_survey` in `tests/drone/test_obeying_the_deadline.py` failed in all eight cases without this.
+A flight that meets none of the motes that lost the window sees nothing, and the motes' own guard must do.
+
 ## What it costs
 Readings wait if all of these hold: no flight has come since the motes last started, the load has been over k, and it has filled their whole flash since a window before that start. They wait until the next flight, or until the oldest page is F old. A load that has always been within k never waits for this.
 It takes a flag and an integer of RAM, and up to two bytes of a register.

@@ -8,4 +8,4 @@
 
 **The fix, and what it cost.** [Held pages are owed](../held-pages-owed.md). A later sortie also forgot the undecoded batches of a page that was partly decoded, and no longer does.
 
-**The test.** `tests/drone/test_obeying_the_deadline.py`.
+**The test.** `tests/drone/test_obeying_the_deadline.py`. [A very short split](../held-pages-owed.md#what-is-left) is still open, with a test in `tests/known/test_short_splits.py`.
