@@ -423,9 +423,9 @@ class Collector:
         """The motes that have given this flight all that they hold."""
         return {mote for mote, end in self.heard.items() if end}
 
-    def held_debts(self) -> tuple[list[Debt], list[int]]:
+    def held_debts(self, is_dated: bool = True) -> tuple[list[Debt], list[int]]:
         """What is owed of held readings if the flight lands now, and the motes that it should still meet."""
-        debts = self._held.debts(self._rosters, self.emptied(), self.erased.lacking_pages())
+        debts = self._held.debts(self._rosters, self.emptied(), self.erased.lacking_pages(), is_dated)
         return debts, self._held.awaited(debts)
 
     def ranks(self) -> dict[int, tuple[int, int]]:

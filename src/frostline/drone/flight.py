@@ -505,7 +505,7 @@ class Flight:
         if cover.since_s < inf and certain_s < inf:
             self.rosters.deadline.note_certain(self.number, certain_s, decoder.certain_frontier)
         awaited = self._note_fetched(cover)
-        debts, may_hold = decoder.held_debts()
+        debts, may_hold = decoder.held_debts(self._is_dated)
         self.rosters.deadline.note_debts(debts)
         self._note_stalled()
         if is_upheld:

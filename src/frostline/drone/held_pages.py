@@ -52,18 +52,22 @@ class HeldPages:
         self._seen_before = haul.pages_with_shares()
         self._too_few = survey.stripe_quorum  # voters for a page to be held
 
-    def debts(self, rosters: SurveyState, met: Collection[int], erased: Collection[bytes]) -> list[Debt]:
+    def debts(
+        self, rosters: SurveyState, met: Collection[int], erased: Collection[bytes], is_dated: bool
+    ) -> list[Debt]:
         """What is owed if the flight lands now, by earlier flights' signs and by its own.
 
-        It has emptied the motes in `met`, whose sources have `erased` readings of these pages.
+        It has emptied the motes in `met`, whose sources have `erased` readings of these pages. An old debt
+        is given up only if the flight `is_dated`, since its clock may be fast.
         """
         members = rosters.members
         unmet = {mote for mote in members.in_service(self._survey) if mote in members.standing} - set(met)
         since_s = max(self._fetched_s, min((self._emptied_s.get(mote, 0) for mote in unmet), default=0))
-        earlier = [  # but for the pauses in a time that this flight looks at again
-            one
+        earlier = [
+            self._with_new_pages(one, met, erased)
             for one in rosters.deadline.debts
-            if one.found_s + self._window_s >= self._at_s and not (one.is_quiet and one.since_s >= since_s)
+            if not (is_dated and one.found_s + self._window_s < self._at_s)
+            and not (one.is_quiet and one.since_s >= since_s)  # since this flight looks at that time again
         ]
         own = Debt(since_s, self._at_s, sorted(unmet), sorted(self._undecoded(met, erased, since_s)))
         are_few = len(unmet) <= self._too_few  # so that only the pages which it knows of can be held
@@ -78,6 +82,11 @@ class HeldPages:
         half_s = self._at_s - self._window_s / 2
         due = (one for one in debts if not one.is_quiet or one.since_s < half_s)
         return sorted({mote for one in due for mote in one.unmet})
+
+    def _with_new_pages(self, debt: Debt, met: Collection[int], erased: Collection[bytes]) -> Debt:
+        """The debt, with the lacking pages that this flight has found, which may be those that it was for."""
+        pages = self._undecoded(met, erased, debt.since_s).union(debt.pages)
+        return debt._replace(pages=sorted(pages), is_quiet=debt.is_quiet and not pages)
 
     def _unpaid(self, debts: list[Debt], unmet: set[int]) -> Iterator[Debt]:
         with_shares = self._haul.pages_with_shares()

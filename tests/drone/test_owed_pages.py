@@ -1,10 +1,9 @@
-"""The deadline passes held pages that an earlier flight had found to be owed."""
+"""The deadline passes no held page that an earlier flight found to be owed (A120 to A122)."""
 
 import pytest
 
 from frostline.formats.survey import HOUR_S
-from tests.drone.test_obeying_the_deadline import Operator
-from tests.support.known import known_bug, promised
+from tests.support.obeying import Operator
 
 pytestmark = pytest.mark.slow
 
@@ -33,16 +32,13 @@ def heal(field: Operator) -> None:
     field.log(3, 0)
 
 
-@known_bug("A120")
 def test_a_later_seal_does_not_end_what_a_quiet_time_left_owed(field: Operator):
     assert due_s(field.facts("--trust-clock", route=OTHERS)) <= field.due_s
     heal(field)
     facts = field.facts("--trust-clock", route=OTHERS)
-    with promised():
-        assert due_s(facts) <= field.due_s
+    assert due_s(facts) <= field.due_s
 
 
-@known_bug("A121")
 def test_meeting_too_few_holders_to_decode_does_not_move_the_deadline(field: Operator):
     heal(field)
     assert due_s(field.facts("--trust-clock", route=OTHERS)) <= field.due_s
@@ -51,15 +47,12 @@ def test_meeting_too_few_holders_to_decode_does_not_move_the_deadline(field: Ope
     field.start(6)
     facts = field.facts("--trust-clock", route=[5, 6, *OTHERS])
     assert facts["may_hold"]
-    with promised():
-        assert due_s(facts) <= field.due_s
+    assert due_s(facts) <= field.due_s
 
 
-@known_bug("A122")
 def test_a_flight_with_a_fast_clock_forgets_nothing_that_is_owed(field: Operator):
     heal(field)
     assert field.facts("--trust-clock", route=OTHERS)["may_hold"]
     assert not field.facts(route=OTHERS[:4], lead_hours=48)["is_dated"]
     facts = field.facts("--trust-clock", route=OTHERS)
-    with promised():
-        assert due_s(facts) <= field.due_s
+    assert due_s(facts) <= field.due_s
