@@ -6,4 +6,6 @@
 
 **The cause.** `HeldPages._unpaid` counts the first debt as paid once only a quorum are unmet. The pages go into a new debt, which counts from the first flight and not from the time of the pages.
 
-**The test.** `tests/known/test_owed_pages_forgotten.py`.
+**The fix.** The undecoded pages that a flight finds are added to each earlier debt that they may belong to, before it is judged paid. That costs nothing.
+
+**The test.** `tests/drone/test_owed_pages.py`.

@@ -6,4 +6,6 @@
 
 **The cause.** `HeldPages.debts` drops a debt that is over a window old by the drone's clock, even if the flight does not trust that clock. No later flight looks so far back for the signs.
 
-**The test.** `tests/known/test_owed_pages_forgotten.py`.
+**The fix.** Only a flight with a date gives up an old debt. That costs nothing. A fast clock that the operator confirms with `--trust-clock` still can.
+
+**The test.** `tests/drone/test_owed_pages.py`.
