@@ -8,5 +8,8 @@ The right file went in, then a wrong one, and the borehole was renamed. The righ
 ## The cause
 `_slot_of` in `sites/logger_rows.py` names a slot by the borehole's present name. A rename keeps the payloads, so the old rows count as taken, but their rivals are no longer found.
 
+## The fix
+A row's rival is sought under every name and label that its logger has had, and the newest counts.
+
 ## The test
-It is an expected failure in `tests/known/test_means_and_renamed_boreholes.py`.
+`test_a_grown_file_is_told_of_its_replaced_rows_after_a_rename`.

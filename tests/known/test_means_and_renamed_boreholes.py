@@ -23,7 +23,6 @@ def first_mean(camp: Camp) -> float:
     return camp.load().site.means("Ridge", "1D").iloc[0, 0]
 
 
-@known_bug("T123")
 def test_a_grown_file_is_told_of_its_replaced_rows_after_a_rename(camp):
     site = ONE + '[[borehole.correction]]\nname = "wrong file"\nkeep = "last"\n'
     camp.site.write_text(site)
@@ -32,8 +31,7 @@ def test_a_grown_file_is_told_of_its_replaced_rows_after_a_rename(camp):
     camp.site.write_text(site.replace('name = "Ridge"', 'name = "Crest"\nformerly = ["Ridge"]'))
     said = camp.submit(0, rows([0, 1])).stderr
     camp.fly()
-    with promised():
-        assert camp.series("Crest")[0][0] != -7.5 or "--again" in said
+    assert camp.series("Crest")[0][0] != -7.5 or "--again" in said
 
 
 @known_bug("T124")

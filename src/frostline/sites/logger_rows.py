@@ -82,12 +82,20 @@ class SiteLogger:
                 f"mote {mote} has several loggers in {self._station.name}; give each deployment a"
                 " `logger` of its own, and name this file's with --for"
             )
-        self._taken.slot_of = self._slot_of
+        labels = dict.fromkeys(label for one in self._deployments for label in (one.logger, *one.formerly))
+        self._logger, *self._former = (
+            repr((name, label)).encode()
+            for name in (self._station.name, *self._station.formerly)
+            for label in labels
+        )
+        self._taken.slot_of, self._taken.former_slots = self._slot_of, self._former_slots
 
     def _slot_of(self, payload: bytes) -> tuple[str, str]:
         time, values = records.time_and_values(payload)
-        logger = repr((self._station.name, self._deployments[0].logger)).encode()
-        return word_for(logger + time), word_for(values)
+        return word_for(self._logger + time), word_for(values)
+
+    def _former_slots(self, payload: bytes) -> list[str]:
+        return [word_for(logger + records.time_and_values(payload)[0]) for logger in self._former]
 
     def read(self, path: Path, text: list[str] | None = None) -> Logged:
         """Read a logger's file, and pack each row for the deployment in whose time it falls.

@@ -49,9 +49,9 @@ class Taken:
         self._pending: deque[bytes] = deque()  # oldest first
         self._is_of_this_life = False
         self.slot_of: Callable[[bytes], tuple[str, str]] | None = None  # only a site file's rows have slots
-        self._last: dict[
-            str, tuple[str, str]
-        ] = {}  # by slot: the word for its values, and a payload's digest
+        self.former_slots: Callable[[bytes], list[str]] = lambda _: []  # under earlier names of its logger
+        # By slot: the word for its values, and a payload's digest.
+        self._last: dict[str, tuple[str, str]] = {}
         self._own: set[str] = set()  # the digests of the file that is being submitted
         with suppress(OSError):
             for line in path.read_text("ascii", "replace").splitlines() if path else ():
@@ -122,7 +122,8 @@ class Taken:
         if not (self.slot_of and (known := self._known.get(_digest(payload)))) or known[1] == "withdrawn":
             return None
         slot, values = self.slot_of(payload)
-        last, rival = self._last.get(slot, (values, ""))
+        found = (self._last[one] for one in (slot, *self.former_slots(payload)) if one in self._last)
+        last, rival = max(found, key=lambda one: self._turns.get(one[1], 0), default=(values, ""))
         if last == values or rival in self._own:
             return None
         return rival if known[1] in _SAFE or self._known[rival][1] in _SAFE else None
