@@ -55,7 +55,8 @@ class Staleness(Struct):
     # Of a missed flight:
     upholders: set[int] | None = None  # the motes that were met since, and had no newer roster
     shown_ids: dict[int, int] = {}  # by such a mote: how many ids it knew the survey to have
-    missed_s: int = 0  # the latest time at which the missed flight can have flown
+    missed_s: int = 0  # the earliest time at which a missed flight can have flown
+    shown_s: int = 0  # when the first flew that a mote remembers, if that is later
     harmless_s: int = 0  # nothing had sealed under a roster of the missed flight by this time
     missed_sorties: dict[str, int] = {}  # by sortie: the most saves that the name of a missed visit had
     missed_unnamed_s: dict[int, int] = {}  # by mote: the time of a missed visit that had no name
@@ -85,6 +86,10 @@ class Staleness(Struct):
     @property
     def has_missed_a_flight(self) -> bool:
         return self.upholders is not None
+
+    @property
+    def first_shown_s(self) -> int:
+        return max(self.missed_s, self.shown_s)
 
     @property
     def missed_visits(self) -> MissedVisits:
@@ -136,11 +141,11 @@ class Staleness(Struct):
 
     # A missed flight
 
-    def note_missed_flight(self, clocks: Clocks, latest_s: int, missed_s: int) -> None:
+    def note_missed_flight(self, clocks: Clocks, latest_s: int, missed_s: int, shown_s: int = 0) -> None:
         """Record that the archive has missed a flight at some time between `missed_s` and `latest_s`.
 
         The flights since then are in doubt. Motes that were met before `latest_s` no longer count as
-        upholders, since the missed flight may have come after that.
+        upholders, since the missed flight may have come after that. A mote may remember it at `shown_s`.
         """
         before = self.upholders
         if before is None:
@@ -150,11 +155,13 @@ class Staleness(Struct):
         ):  # so it is a second one
             self.upholders = {mote for mote in before if clocks.set_s.get(mote, 0) >= latest_s}
             self.shown_ids = {}
+        self.shown_s = min(max(missed_s, shown_s), LAST_S if before is None else self.first_shown_s)
         if before is None or missed_s < self.missed_s:
             self.missed_s, self.harmless_s = missed_s, 0
 
     def note_flown_by(self, take_off_s: float) -> None:
         self.missed_s = min(self.missed_s, date_of(take_off_s))
+        self.shown_s = min(self.shown_s, date_of(take_off_s))
 
     def note_no_doubt(self, now_s: float) -> None:
         self.tells_ids_s = min(self.tells_ids_s, date_of(now_s))
@@ -237,6 +244,7 @@ class Staleness(Struct):
 
     def bring_back_to(self, now_s: float) -> None:
         self.upheld_s, self.missed_s = min(self.upheld_s, date_of(now_s)), min(self.missed_s, date_of(now_s))
+        self.shown_s = min(self.shown_s, date_of(now_s))
         self.harmless_s = min(self.harmless_s, date_of(now_s) + SURELY_LATER_S)
 
     # Merging
@@ -267,6 +275,7 @@ class Staleness(Struct):
         keep_highest(self.missed_unnamed_s, missed.unnamed_s)
         self.missed_visits_s.update(missed.times_s if any(missed) else [UNKNOWN_VISIT_S])
         if team.upholders is not None:
+            self.shown_s = min(team.first_shown_s, LAST_S if self.upholders is None else self.first_shown_s)
             if self.upholders is None or team.missed_s < self.missed_s:
                 self.missed_s, self.harmless_s = team.missed_s, team.harmless_s
             self.upholders = set()

@@ -269,7 +269,8 @@ class SurveyState:
             return False
         after_s = self.clocks.set_s.get(mote, 0) + SURELY_LATER_S
         missed_s = min(after_s, true_s, take_off_s)
-        self._doubt(told.visited_s, max(told.visited_s, true_s, after_s), missed_s)
+        shown_s = min(told.visited_s, true_s, take_off_s)
+        self._doubt(told.visited_s, max(told.visited_s, true_s, after_s), missed_s, shown_s)
         if name:
             staleness.note_missed_name(name)
         else:
@@ -288,7 +289,7 @@ class SurveyState:
         for name in names:
             self.staleness.note_missed_name(name)
 
-    def _doubt(self, flown_s: int, latest_s: int, missed_s: int) -> None:
+    def _doubt(self, flown_s: int, latest_s: int, missed_s: int, shown_s: int = 0) -> None:
         """Put the rosters and retirements in doubt, since a missed flight may have called the roll and
         retired motes.
         """
@@ -297,7 +298,7 @@ class SurveyState:
         self.keys.doubt_retirements()
         if flown_s < min(self.clocks.in_the_air_s, default=LAST_S):  # so it was the survey's first
             self.deadline.note_unwatched(0)
-        self.staleness.note_missed_flight(self.clocks, latest_s, missed_s)
+        self.staleness.note_missed_flight(self.clocks, latest_s, missed_s, shown_s)
 
     def note_missed_ids(self, survey: Survey, ids: Mapping[int, int]) -> bool:
         """Mark the archive as old if it has missed a flight, and motes know of more ids than it does.
@@ -341,11 +342,16 @@ class SurveyState:
             return is_harmless
         if self._may_have_sealed_without(survey, upholders):
             self.members.doubt(range(survey.motes), now_s)
-            self.deadline.void_since(self.in_doubt_from_s)
+            # An earlier flight, which no mote remembers, is feared only if a flash is known to be lost since.
+            is_any_lost = any(self._is_reflashed_since(mote, staleness.missed_s) for mote in upholders)
+            self.deadline.void_since(max(self.in_doubt_from_s, 0 if is_any_lost else staleness.shown_s))
             for mote in sorted(self.members.presumed_silent(survey)):  # that flight may have reinstated them
                 self._doubt_silence(survey, mote)
         staleness.note_upheld(now_s)
         return True
+
+    def _is_reflashed_since(self, mote: int, at_s: int) -> bool:
+        return mote in self.devices.reflashed and self.devices.replaced_s.get(mote, 0) >= at_s
 
     def _may_have_sealed_without(self, survey: Survey, motes: Collection[int]) -> bool:
         """Whether readings can have sealed, under a roster of a missed flight, without any of `motes` taking
@@ -355,7 +361,8 @@ class SurveyState:
         since may have been on it too.
         """
         staleness, replaced_s = self.staleness, self.devices.replaced_s
-        never_held = {mote for mote in motes if replaced_s.get(mote, 0) < staleness.missed_s}
+        never_held = {mote for mote in motes if replaced_s.get(mote, 0) < staleness.first_shown_s}
+        never_held -= {mote for mote in motes if self._is_reflashed_since(mote, staleness.missed_s)}
         never_held -= self.members.retired
         # A roll call tells a quorum of each id that it takes in. So ids that too few knew of are newer.
         known = {mote: staleness.shown_ids[mote] for mote in never_held & staleness.shown_ids.keys()}

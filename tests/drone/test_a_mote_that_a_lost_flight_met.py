@@ -2,13 +2,11 @@
 
 import pytest
 
-from tests.support.known import known_bug, promised
 from tests.support.statements import Field
 
 pytestmark = pytest.mark.slow
 
 
-@known_bug("A123")
 def test_complete_hours_outlast_a_restore_and_a_flight_over_all_motes(tmp_path, monkeypatch):
     options = "--motes", 8, "-k", 8, "--quorum", 4, "--holders", 3, "--window-hours", 6
     field = Field(tmp_path, monkeypatch, options)
@@ -22,5 +20,4 @@ def test_complete_hours_outlast_a_restore_and_a_flight_over_all_motes(tmp_path, 
     field.path.write_bytes(backup)
     field.log(0.5, 0, 1)
     assert "its verdicts stand" in field.fly("--trust-clock").stdout
-    with promised():
-        assert set(range(1, 9)) <= field.hold().keys()
+    assert set(range(1, 9)) <= field.hold().keys()
