@@ -20,3 +20,6 @@ A folder without `site-versions` cannot say what its file was edited from, so an
 
 ## The test
 `tests/sites/test_edits.py`, from `test_two_computers_follow_the_last_edit_or_name_a_conflict` on.
+
+## What stays open
+T119: a board's copy that is put in the place of the survey's file counts as an edit of it, and so undoes whatever the board never had. A site file does not say what it was edited from, and removing a correction is a lawful edit. The manual says to repeat the board's edit instead. `tests/known/test_a_pasted_site_file.py` shows it.

@@ -80,6 +80,18 @@ def test_long_strings_with_no_site_file_speed_up_by_whole_records(tmp_path, site
         frostline("plan", tmp_path / "plan/scenario.toml", *event, "--out", tmp_path / "again")
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize(("slide", "is_buried"), [("0,0", True), ("90,60", False)])
+def test_the_loss_is_not_known_if_no_landslide_buries_a_logger(tmp_path, site, slide, is_buried):
+    (declared := tmp_path / "site.toml").write_text(
+        '[[borehole]]\nname = "B"\nevery = "30min"\ndeployment = [{ mote = 0, depths_m = [0] }]\n'
+    )
+    options = "--site", declared, "--event-every", "10min", "--event-hours", 0.5, "--landslide", slide
+    told = told_in_json("plan", site, *QUICKLY[2:], "--tries", 0, *options, "--out", tmp_path / "plan")
+    assert (told["event"]["worst_minutes"] is not None) == is_buried
+    assert ("logger loses is not known" in (tmp_path / "plan/plan.html").read_text()) != is_buried
+
+
 def plan_of(site, *options, out):
     return frostline("plan", site, *QUICKLY[2:], "--tries", 0, *options, "--out", out)
 

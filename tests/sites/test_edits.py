@@ -152,6 +152,29 @@ def test_an_edit_can_be_undone_but_a_backup_of_the_file_undoes_none(office):
     assert used == 1 and "is older than" in said
 
 
+def test_an_undo_holds_though_the_laptop_had_a_copy_of_each_edit(office):
+    laptop = laptop_of(office, 10)
+    for edit in 1, 2:
+        for one in office, laptop:
+            one.write(edit)
+            one.fly()
+        office.merge(laptop)
+    office.write(1)
+    assert office.read() == (1, "")
+
+
+def test_an_undo_whose_order_is_unknown_is_a_conflict_that_can_be_settled(office):
+    laptop = laptop_of(office, 10)
+    for one, edit in (office, 1), (office, 2), (laptop, 2), (laptop, 1):
+        one.write(edit)
+        one.fly()
+    office.merge(laptop)
+    assert "CONFLICT" in office.read()[1]
+    office.write(1)
+    office.settle()
+    assert office.read() == (1, "")
+
+
 def test_a_lost_file_is_not_restored_by_a_guess_between_two_edits(office):
     laptop = laptop_of(office)
     office.write(1)
@@ -283,6 +306,18 @@ def test_an_export_does_not_delete_rows_that_it_leaves_out(camp, how):
     with pytest.raises(UserError, match=r"would drop values .*raw/New\.csv"):
         camp.export(*["--borehole", "Ridge"] * (how == "one borehole"))
     assert len(camp.rows("raw/New.csv")) == 1
+
+
+@pytest.mark.parametrize("option", ["--from", "--until"])
+def test_an_export_of_a_shorter_time_does_not_cut_an_earlier_exports_series(camp, option):
+    """The mote takes the rows all at once, so readings.csv has them all either way."""
+    camp.site.write_text(ONE)
+    camp.submit(0, table("0", dict.fromkeys(range(10), 1)), hour=9 if option == "--from" else 1)
+    camp.fly()
+    camp.export()
+    with pytest.raises(UserError, match=r"would drop values .*raw/Ridge\.csv"):
+        camp.export(option, iso(5))
+    assert len(camp.rows("raw/Ridge.csv")) == 10
 
 
 def test_the_advice_for_the_rows_of_a_dead_mote_lets_its_successor_take_them(camp):

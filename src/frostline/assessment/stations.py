@@ -72,7 +72,7 @@ class StationStatus(NamedTuple):
             gap for gap in history.gaps if gap.cause not in _NOTHING_LOST and not may_be_on_its_way(gap)
         ]
         row = dict(zip(tables.STATIONS.split(","), tables.station_row(history), strict=True))
-        has_stopped = bool(flown) and _has_stopped(history.gaps, holdings, flown_s)
+        has_stopped = bool(flown) and _has_stopped(history.gaps, holdings, flown_s, lasts_s)
         latest = _latest_values(history)
         serving = [(one, last_s) for one, last_s in lasts_s if flown_s < one.until_s]
         faulty = [] if has_stopped else _faulty(history, flown_s)
@@ -150,9 +150,11 @@ class StationStatus(NamedTuple):
         )
 
 
-def _has_stopped(gaps: Sequence[Gap], holdings: Holdings, flown_s: float) -> bool:
+def _has_stopped(
+    gaps: Sequence[Gap], holdings: Holdings, flown_s: float, lasts_s: Sequence[tuple[Deployment, float]]
+) -> bool:
     """Whether a logger seems to have stopped: it lacks more than one record that was due before the last
-    flight.
+    flight, and has given none since. `lasts_s` has the time of each deployment's last record.
 
     A single record may merely be on its way from the logger. Recent records are not counted either, since
     they may still be waiting to seal.
@@ -165,7 +167,12 @@ def _has_stopped(gaps: Sequence[Gap], holdings: Holdings, flown_s: float) -> boo
         unheard_s = LATE_S if heard_s is None else min(holdings.flown_s - heard_s, LATE_S)
         due = ceil((flown_s - unheard_s - from_s) * count / max(until_s - from_s, 1))
         lacking[mote, logger, until_s] = lacking.get((mote, logger, from_s), 0) + min(max(due, 0), count)
-    return any(until_s >= flown_s and count > 1 for (_, _, until_s), count in lacking.items())
+    return any(
+        until_s >= flown_s
+        and count > 1
+        and all(last_s < until_s for one, last_s in lasts_s if (one.mote, one.logger) == (mote, logger))
+        for (mote, logger, until_s), count in lacking.items()
+    )
 
 
 def _faulty(history: History, flown_s: float) -> list[str]:

@@ -189,11 +189,14 @@ class Drafts:
 
         Call it once all is drafted. The series must be checked themselves, since an export of a selection may
         have values there that its readings.csv lacks. An export `leaves_records_out` if its site file cannot
-        read them all, or only some boreholes are chosen.
+        read them all, or only some boreholes or times are chosen. The series are cut by the loggers' times.
         """
         self._require_no_narrower()
+        self._require_the_series()
         if leaves_records_out:
             self._require_the_raw_values()
+
+    def _require_the_series(self) -> None:
         if self._has_only_grown or (self.earlier.is_of_everything and "readings.csv" in self.earlier.files):
             return
         for pattern, opening in _SERIES.items():
@@ -228,8 +231,8 @@ class Drafts:
             if lost:
                 raise UserError(
                     f"this export would drop values of {min(lost)[0]} from {path}, since its site file or its"
-                    " choice of boreholes leaves them out; give --site the file that made them, or choose"
-                    " another --out"
+                    " choice of boreholes or times leaves them out; give --site the file that made them, or"
+                    " choose another --out"
                 )
 
     def _lost_with(self, path: Path) -> set[tuple[str, float]]:

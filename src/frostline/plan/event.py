@@ -51,8 +51,9 @@ class EventLoss(NamedTuple):
 
     event: Event
     trials: int
-    usual_minutes: float  # the median over the lost motes of how long before the slide their loss begins
-    worst_minutes: float
+    # The median over the lost motes of how long before the slide their loss begins. None if none took any.
+    usual_minutes: float | None
+    worst_minutes: float | None
     offered_to_the_lost: int  # from the event's start
     home_from_the_lost: int
     offered: int
@@ -66,11 +67,21 @@ class EventLoss(NamedTuple):
         refused = f", and {self.refused:,} were refused" if self.refused else ""
         return (
             f"Event: {event.percent}% of the motes took {kind} every {every} for {event.hours:g} h, and then"
-            f" 40% were lost. In {self.trials} trials a lost mote usually lost its last"
+            f" 40% were lost. In {self.trials} trials {self._describe_the_lost()}. Of all"
+            f" {self.offered:,} readings {self.home:,} came home{refused}."
+        )
+
+    def _describe_the_lost(self) -> str:
+        if self.usual_minutes is None or self.worst_minutes is None:
+            return (
+                "no lost mote had taken a reading, so what a buried logger loses is not known; give"
+                " --landslide the place of a logger"
+            )
+        return (
+            "a lost mote usually lost its last"
             f" {counted(math.ceil(self.usual_minutes), 'minute')}, and at worst readings from"
             f" {counted(math.ceil(self.worst_minutes), 'minute')} before. Of the lost motes'"
-            f" {self.offered_to_the_lost:,} readings {self.home_from_the_lost:,} came home. Of all"
-            f" {self.offered:,} readings {self.home:,} did{refused}."
+            f" {self.offered_to_the_lost:,} readings {self.home_from_the_lost:,} came home"
         )
 
     def figures(self) -> dict[str, object]:
@@ -114,12 +125,13 @@ class EventTrials:
             return _fates_in(out / name, self._slides[name], self._fails_s[name])
 
         trials = share_out(fates_of, self.names, min(jobs, len(self.names)))
-        minutes = [one for fates in trials for one in _minutes_lost(fates)] or [0]
+        minutes = [one for fates in trials for one in _minutes_lost(fates)]
+        usual, worst = (median(minutes), max(minutes)) if minutes else (None, None)
         every = [one for fates in trials for one in fates]
         of_the_lost = [one for one in every if one.is_of_a_lost_mote]
         counts = len(of_the_lost), sum(one.is_home for one in of_the_lost), len(every)
         home, refused = sum(one.is_home for one in every), sum(one.is_refused for one in every)
-        return EventLoss(self._event, len(trials), median(minutes), max(minutes), *counts, home, refused)
+        return EventLoss(self._event, len(trials), usual, worst, *counts, home, refused)
 
 
 class _Fate(NamedTuple):

@@ -90,7 +90,10 @@ class Ancestry:
         return 1 + self.versions.index(self._by_name[name])
 
     def _twins(self) -> tuple[str, str] | None:
-        """A version that adds nothing to another of the same text, and the latest such other."""
+        """A version that adds nothing to another of the same text, and the earliest such other.
+
+        A later one may be an undo, which the version and the edits that were made from it never saw.
+        """
         with_text: dict[str, list[str]] = {}
         for name in self._parents:
             with_text.setdefault(self._by_name[name].text, []).append(name)
@@ -100,7 +103,15 @@ class Ancestry:
             for one, other in permutations(names, 2)
             if self._parents[one] <= self._before[other] and one not in self._before[other]
         )
-        return max(pairs, key=lambda pair: len(self._before[pair[1]]), default=None)
+        in_order = sorted(pairs, key=lambda pair: len(self._before[pair[1]]))
+        return next((pair for pair in in_order if not self._are_crossed(*pair)), None)
+
+    def _are_crossed(self, one: str, other: str) -> bool:
+        """Whether a text came after `one` but before `other`. Either may then be an undo of that text."""
+        earlier = {self._by_name[name].text for name in self._before[other] - self._before[one]}
+        return any(
+            one in before and self._by_name[name].text in earlier for name, before in self._before.items()
+        )
 
     def _join(self, twin: str, kept: str) -> None:
         self._twin_of[twin] = kept

@@ -58,7 +58,7 @@ class SiteExport:
             self._for_data_centres["gtnp/{}.metadata.txt"] = csv_series.write_gtnp_metadata
 
     def write(self, holdings: Callable[[], Holdings], draft_of: _DraftOf, say: Callable[[str], None]) -> bool:
-        """Draft the files, and return whether they may leave out records of the chosen motes and times."""
+        """Draft the files, and return whether they may leave out records that readings.csv has."""
         listed = self._folder / _LIST
         if self._site:
             require_replaceable(listed, _LIST_TITLE.encode())
@@ -76,7 +76,7 @@ class SiteExport:
                 f"{self._folder} was made with a site file, and without that it is the only copy that can be"
                 " read; give --site, or choose another --out"
             )
-        return bool(self._only or self._unread)
+        return bool(self._only or self._unread) or self._times[:2] != EVERYTHING[:2]
 
     def _write_site(
         self, site: Site, holdings: Holdings, draft_of: _DraftOf, say: Callable[[str], None]

@@ -279,12 +279,15 @@ def _gaps(
     site: Site, station: Station, arrivals: NDArray[Any], readings: Readings, holdings: Holdings
 ) -> list[Gap]:
     flown = holdings.metadata.time_of(holdings.flown_s)
-    due_s = flown.timestamp() if flown else arrivals["time_s"].max(initial=0)
-    gaps = list(between_deployments(station, due_s))
+    newest_s = arrivals["time_s"].max(initial=0)
+    flown_s = flown.timestamp() if flown else newest_s
+    gaps = list(between_deployments(station, max(flown_s, newest_s)))
     for place, one in enumerate(station.deployments):
         account, start_s = holdings.accounts.get(one.mote), _start_s(holdings.metadata)
         account = account and account.with_the_latest()
-        causes = Causes(account, readings, holdings.flown_s, start_s)
+        # All of a deployment is due once a later record has come, as it does through a gateway.
+        due_s = one.until_s if flown_s < one.until_s <= newest_s else flown_s
+        causes = Causes(account, readings, holdings.flown_s + (due_s - flown_s), start_s)
         found = list(gaps_in(one, arrivals[arrivals["deployment"] == place], causes, due_s))
         if account and (account.holes or account.refusals):
             its_own, probe = holdings.columns_of(one.mote), holdings.metadata.probe

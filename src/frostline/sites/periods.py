@@ -57,6 +57,9 @@ def whole_means(history: History, edges_s: Times, plain: Floats) -> Floats:
                 if (gap.mote, gap.logger) == (one.mote, one.logger) and first_s < end_s:
                     first = max(edges_s.searchsorted(first_s, "right") - 1, 0)
                     means[first : edges_s.searchsorted(end_s), column] = np.nan
+    for gap in history.gaps:
+        if gap.cause == "not_deployed":  # it is of no deployment, and so of every channel
+            means[(gap.from_s < edges_s[1:]) & (edges_s[:-1] < gap.until_s)] = np.nan
     return means
 
 
