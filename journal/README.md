@@ -200,6 +200,7 @@ Of designs that have been replaced:
 - [The office: where its readings live, and how they are published](office.md)
 - [How the office's file keeps what it has acknowledged](office-file.md)
 - [When the office calls a mote silent](naming-silences.md)
+- [Leads on motes, flights and the archive that were tried](leads-tried-on-the-core.md)
 - [Leads on gateways that did not repeat](leads-tried-on-gateways.md)
 
 ### Plans, loggers and data

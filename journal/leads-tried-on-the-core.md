@@ -1,7 +1,7 @@
 # Leads that were tried on motes, flights and the archive
 
 An independent test tried these leads on release 0.6.0, and they did not repeat. Each ran on real daemons unless its line says otherwise.
-Those that did repeat are [A110](bugs/a110-no-warning-after-a-missed-flight.md), [A111](bugs/a111-a-damaged-log-passes-the-check.md), [A112](bugs/a112-an-old-archive-marks-no-time.md), [A113](bugs/a113-verdicts-lost-after-a-recovery.md), [A114](bugs/a114-an-old-hole-undoes-a-verdict.md), [M80](bugs/m80-a-short-flight-frees-owed-pages.md) and [M81](bugs/m81-a-first-image-trusts-its-window.md).
+Those that did repeat are [A110](bugs/a110-no-warning-after-a-missed-flight.md), [A111](bugs/a111-a-damaged-log-passes-the-check.md), [A112](bugs/a112-an-old-archive-marks-no-time.md), [A113](bugs/a113-verdicts-lost-after-a-recovery.md), [A114](bugs/a114-an-old-hole-undoes-a-verdict.md), [M80](bugs/m80-a-short-flight-freed-pages.md) and [M81](bugs/m81-a-first-image-again.md).
 
 - **M67 may also follow wipes.** Six motes were wiped after their window grew, and one logger ran at 2.4 k. None of 6,565 accepted readings was both sealed and lost.
 - **Times on co-processors are wrong and unmarked.** At speed 1, all 376 times were right or had true bounds, through steps of the system's clock, restarts and resets of the radios. At speed 120, 14 of 535 were wrong, and the three that were looked at were one or two minutes early. They were taken while a daemon was restarting, for which the emulator stops its time.

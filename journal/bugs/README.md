@@ -543,10 +543,11 @@ One decision stands behind several of these: [what may free room](../what-may-fr
 - [A mote refused every reading after an upgrade from 0.5.0](m73-boards-after-an-upgrade.md)
 - [Failed syncs cost segments of a sound flash](m74-a-probe-made-a-hole.md)
 - [Two motes that lacked the new key reported no trouble](m75-two-motes-with-an-old-key.md)
-- [A flight that met one mote undid the guard of a lost window](m80-a-short-flight-freed-pages.md)
-- [M80: a visit to one mote let all the others erase pages that were still owed](m80-a-short-flight-frees-owed-pages.md)
-- [A first image that was put back was sure of the first window](m81-a-first-image-again.md)
-- [M81: motes with their first flash image again erased pages that were still owed](m81-a-first-image-trusts-its-window.md)
+- [M80: a flight that met one mote undid the guard of a lost window](m80-a-short-flight-freed-pages.md)
+- [M81: a first image that was put back was sure of the first window](m81-a-first-image-again.md)
+- [M85: after one upload, nothing sealed for hours, though flights came on time](m85-an-upload-stops-seals-off-the-route.md)
+- [M86: a step of the source's clock ended every hold for good](m86-a-step-of-the-clock-ended-every-hold.md)
+- [M87: a board that lost the time of an outage erased readings that no mote held](m87-stale-receipts-after-a-lost-outage.md)
 - [O1: a flight took the mark off a time that the office had proved wrong](o1-flight-removed-the-offices-doubt.md)
 - [O2: a backup of the stopped office lacked its readings](o2-backup-lacked-the-readings.md)
 - [O3: a left-over log spoilt a restored backup of the office's file](o3-stale-log-over-a-backup.md)
@@ -572,13 +573,27 @@ One decision stands behind several of these: [what may free room](../what-may-fr
 - [O26: unread rows were published as a borehole's](o26-unread-rows-under-a-stations-name.md)
 - [O27: readings stay on a limited gateway if the network forgets idle connections](o27-idle-connections-starve-the-uplink.md)
 - [O28: one urgent sensor keeps other readings on a limited gateway](o28-urgent-readings-starve-the-uplink.md)
+- [O30: a landslide raised no alarm if some of its motes had come back from an earlier one](o30-a-landslide-over-returned-motes.md)
+- [O31: one dead connection silences a gateway for hours](o31-a-dead-connection-silences-a-gateway.md)
+- [O32: a dead corner kept `sealing_stopped` open for good](o32-a-dead-corner-held-an-alarm-open.md)
+- [O33: a nearly full disk raises its alarm at every retry](o33-a-full-disk-alarms-at-every-retry.md)
+- [O34: an unreadable archive stops the publishing of values](o34-a-damaged-archive-stops-publishing.md)
+- [O35: replacing a gateway raised a false `silent_region`](o35-a-new-gateway-raised-a-false-landslide.md)
+- [O36: InfluxDB has a conflict where the site file keeps the last value](o36-influx-ignores-keep-last.md)
+- [O37: a merge forgets that an office's file has lost readings](o37-a-merge-forgets-lost-readings.md)
+- [O38: a file that was cut short stays damaged after a flight](o38-a-cut-file-stays-damaged.md)
 - [S81: an urgent sensor behind a poor link stopped a whole site's seals](s81-an-urgent-sensor-behind-a-poor-link.md)
 - [S82: a load of under twice k used up the window's flash](s82-a-light-overload-used-the-windows-flash.md)
 - [S83: a source refused every reading after a neighbour had been down](s83-readings-that-never-became-held.md)
 - [S84: an urgent sensor on a new mote kept a backlog from sealing](s84-an-urgent-sensor-without-the-held-pages.md)
 - [S85: an upload turned urgent rounds off for a window](s85-an-upload-turned-urgent-rounds-off.md)
 - [S86: rates were accepted that cannot seal](s86-rates-that-cannot-seal.md)
+- [S88: seals are late after a leaky partition, a harsh landslide, harsh snow and a long backlog](s88-late-after-a-leaky-partition.md)
 - [T70: the air's temperature was stored as the ground's, and °F passed for °C](t70-air-and-unstated-units.md)
+- [T75: a period had a mean though it lacked rows, or had not ended](t75-means-of-periods-that-lack-rows.md)
+- [T76: counts of lacking records were wrong](t76-wrong-counts-of-lacking-records.md)
+- [T77: all was green over a dead logger or a known gap](t77-green-over-a-dead-logger.md)
+- [T78: a dead mote's sealed readings counted as pending for ever](t78-pending-for-ever.md)
 - [T79: a stale copy of the site file became the newest version](t79-stale-site-files.md)
 - [T80: `keep = "last"` gave a value that was not the last](t80-keep-last.md)
 - [T81: an export deleted an earlier export's values](t81-exports-that-drop-values.md)
@@ -591,6 +606,7 @@ One decision stands behind several of these: [what may free room](../what-may-fr
 - [T88: a vast error code was not flagged, and a heading of many digits hung `submit`](t88-vast-codes-and-long-headings.md)
 - [T89: a plan's event played one reading of each long record](t89-events-of-long-records.md)
 - [T90: a planned flight was too short, or too fast](t90-planned-flights-too-short.md)
+- [T91: small faults of the pages](t91-small-faults-of-the-pages.md)
 - [T95: `--follow` took no row after its file was emptied in place](t95-no-header-after-a-rotation.md)
 - [T96: `--follow` made a reading of every unfinished profile](t96-a-reading-for-each-depth.md)
 - [T97: rows within one second became conflicts with no word](t97-fractions-of-a-second.md)
@@ -609,3 +625,6 @@ One decision stands behind several of these: [what may free room](../what-may-fr
 - [T112: sound files are refused for a change of unit or clock](t112-sound-files-are-refused-as-a-change-of-unit-or-clock.md)
 - [T113: `--follow` drops a profile after a sensor dies](t113-follow-drops-a-profile-after-a-sensor-dies.md)
 - [T114: the rest of a split line gets a wrong date](t114-a-fragment-after-copytruncate-gets-a-wrong-date.md)
+- [T123: a renamed borehole forgets which rows were replaced](t123-keep-last-after-a-rename.md)
+- [T124: `--again` brings back the mean of a restart only by luck](t124-again-and-a-restarts-mean.md)
+- [T125: a day has a mean though some of its hours were withdrawn](t125-a-mean-despite-withdrawn-hours.md)

@@ -1,4 +1,4 @@
-# A flight that met one mote undid the guard of a lost window
+# M80: a flight that met one mote undid the guard of a lost window
 
 **Who found it.** An independent try to break the first mend of [M67](m67-a-window-lost-in-a-rollback.md), on real daemons.
 

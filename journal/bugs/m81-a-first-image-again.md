@@ -1,4 +1,4 @@
-# A first image that was put back was sure of the first window
+# M81: a first image that was put back was sure of the first window
 
 **Who found it.** An independent try to break the first mend of [M67](m67-a-window-lost-in-a-rollback.md), on real daemons.
 

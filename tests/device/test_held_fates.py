@@ -147,3 +147,27 @@ def test_a_receipt_from_after_the_outage_counts_though_the_clock_is_in_doubt(boa
     reboot_without_a_battery(board, monkeypatch)
     erased, _ = held_and_erased(board)
     assert fate(board, erased) == {"state": "pending", "held": True, "erased": True}
+
+
+@pytest.mark.parametrize("windows", [2, -2])
+@pytest.mark.parametrize("is_undone_by", ["the clock", "the drone"])
+def test_a_step_of_the_clock_ends_no_hold_once_it_is_undone(board, windows, is_undone_by):
+    erased, _ = held_and_erased(board)
+    board.restart()  # which finds the free segments again
+    kept = board.first_reading()
+    board.mote.source.note_held(b"3456789", board.mote.source.choose(True, 1.0, True)[0], 4)
+    board._clock_s += (step_s := windows * board.mote.config.window_s)
+    board.wait(60)
+    board.daemon._tend()
+    board.wait(2 * HOUR_S)
+    board.fate_for_room(kept)
+    assert fate(board, kept) == {"state": "pending"}, "the step may be an outage that has come to light"
+    if is_undone_by == "the clock":
+        board._clock_s -= step_s
+        board.daemon._tend()
+    else:
+        board.visit(time.time() - step_s)
+    board.wait(600)
+    assert [fate(board, one).get("held") for one in (erased, kept)] == [True, True]
+    board.fate_for_room(kept)
+    assert fate(board, kept).get("erased")

@@ -91,9 +91,7 @@ def a_mark_is_kept(history):
 
 
 def _may_have_left_the_window(history, one, fate):
-    """By true time, or by its source's clock. A step forward, or a correction, may be an outage."""
-    jumps = (jump for jump in history.of["jump"] if jump["mote"] == one.mote and jump["t0"] <= fate["t1"])
-    return one.h0 < fate["h1"] + sum(abs(jump["hours"]) for jump in jumps) - history.window_at(fate["h1"])
+    return one.h0 < fate["h1"] - history.window_at(fate["h1"])
 
 
 def a_joined_source_refuses_nothing(history):

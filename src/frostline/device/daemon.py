@@ -213,6 +213,7 @@ class Daemon:
         is_unset = not self._mote.clock.visited_s and bool(self._mote.state.store.readings.newest)
         if has_system_time and is_unset and self._outages.way_stepped():
             self._mote.doubt_clock(has_stepped=True)
+            self._mote.source.held.note_doubt()  # since the size of that step is not known
         self._setting.note()
         binding.attach(self._mote.state)
         self._mote.attach_board(self._binding.answer_drone)

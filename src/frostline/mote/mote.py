@@ -248,7 +248,8 @@ class Mote:
         """
         self.clock.is_in_doubt = True
         self.clock.has_stepped |= has_stepped
-        self.source.held.note_doubt()
+        if not has_stepped:  # the receipts' dates show a step by themselves, and it may be undone
+            self.source.held.note_doubt()
         self.source.stamps.end_run()
         succeeds(self.state.save_setting, tries=1)  # or else a heartbeat does
 

@@ -4,9 +4,10 @@ Other motes may erase those shares from then on, and a source that is cut off wo
 receipts *lapse* with the window. Their readings are then no longer held, and may not be erased.
 
 A *date* is a record in the log of pages. It says when the last receipt before it was written, by both the
-mote's monotonic time and its wall time, since only the second counts an outage. Either is enough for a
-receipt to lapse: a wrong clock can then only make the source keep more. Neither counts an outage whose time
-the board has lost, so a receipt from before a doubt of the clock proves nothing until the drone has come.
+mote's monotonic time and its wall time, since only the second counts an outage. Either is enough to
+stop an erasure. But a lapse cannot be undone, and the wall time may have jumped, so that time makes a receipt
+lapse only while it is trusted. Until then the receipt is *in doubt*, and proves nothing. So is one from
+before an outage whose time the board may have lost, until the drone has come.
 """
 
 from frostline.formats.limits import HOUR_S
@@ -18,6 +19,8 @@ from frostline.mote.store.store import Store
 from frostline.mote.time.clock import Clock
 
 _SPAN_S = 3 * HOUR_S // 2  # of the receipts that one date is for. Shares are kept two hours beyond the window
+_SETTLES_S = HOUR_S  # after a gap in the clock, by when a host has doubted it or a jump may have been undone
+_SET_BACK_S = HOUR_S // 4  # of the wall time, which the margin of the window allows for
 
 
 class ReceiptDates:
@@ -35,7 +38,8 @@ class ReceiptDates:
         self._since_wall_s = self._newest_wall_s
         self._is_read = False  # the log, up to the first date that has not lapsed
         self._due_s = self._due_wall_s = -1.0  # that date, if there is one
-        self._doubted_until = store.pages.end
+        self._doubted_until = store.pages.end * clock.is_in_doubt
+        self._breaks, self._trusts_from_s = clock.breaks, 0.0  # as last seen, and when the last had settled
 
     def note_doubt(self) -> None:
         """Note that the clock may have lost time since the last receipt."""
@@ -43,7 +47,15 @@ class ReceiptDates:
 
     def is_in_doubt(self, position: int) -> bool:
         """Whether the receipt at `position` may be older than the clock shows. -1 stands for no receipt."""
-        return self._clock.is_in_doubt and 0 <= position < self._doubted_until
+        clock = self._clock
+        if position < 0:
+            return False
+        lost_s = self._newest_wall_s - self._newest_s - (clock.wall_s - clock.monotonic_s)
+        if clock.is_in_doubt and (position < self._doubted_until or lost_s > _SET_BACK_S):
+            return True
+        if self._due_s >= 0:
+            return self._is_too_old(clock.wall_s - self._due_wall_s)
+        return self._undated_since_s >= 0 and self._is_too_old(clock.wall_s - self._newest_wall_s)
 
     def note_receipt(self) -> None:
         self._newest_s, self._newest_wall_s = self._clock.monotonic_s, self._clock.wall_s
@@ -98,4 +110,11 @@ class ReceiptDates:
         return max(self._clock.monotonic_s - at_s, self._clock.wall_s - wall_s)
 
     def _has_lapsed(self, at_s: float, wall_s: float) -> bool:
-        return self._age_s(at_s, wall_s) + _SPAN_S + HOUR_S // 4 > self._store.room.kept_s
+        clock = self._clock
+        if clock.breaks != self._breaks:
+            self._breaks, self._trusts_from_s = clock.breaks, clock.monotonic_s + _SETTLES_S
+        trusts_wall = not clock.is_in_doubt and clock.monotonic_s >= self._trusts_from_s
+        return self._is_too_old(self._age_s(at_s, wall_s) if trusts_wall else clock.monotonic_s - at_s)
+
+    def _is_too_old(self, age_s: float) -> bool:
+        return age_s + _SPAN_S + HOUR_S // 4 > self._store.room.kept_s
