@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from frostline.sites.gaps import LATE
 from frostline.sites.history import History
 from frostline.sites.series import Flag, has_a_slot
-from frostline.sites.stations import Channel, Deployment, Station
+from frostline.sites.stations import UNNAMED, Channel, Deployment, Station
 
 Times = NDArray[np.int64]
 Floats = NDArray[np.float64]
@@ -30,6 +30,7 @@ def whole_means(history: History, edges_s: Times, plain: Floats) -> Floats:
     """
     station, series, raw = history.station, history.series, history.raw
     means, has_slot = np.full(plain.shape, np.nan), has_a_slot(raw, history.raw_flags)
+    is_wanted = has_slot | _await_replacement(history, has_slot)
     for column, channel in enumerate(series.channels):
         if not (is_good := series.flags[:, column] == Flag.good).any():
             continue
@@ -46,7 +47,7 @@ def whole_means(history: History, edges_s: Times, plain: Floats) -> Floats:
             means[period, column] = np.average(series.values[is_good, column][its], weights=weights[its])
         means[periods[~is_whole], column] = np.nan
         for from_s, until_s, one in serving:
-            given_s = raw.times_s[has_slot & (raw.deployments == station.deployments.index(one))]
+            given_s = raw.times_s[is_wanted & (raw.deployments == station.deployments.index(one))]
             bad_s = np.setdiff1d(given_s[(from_s <= given_s) & (given_s < until_s)], times_s)
             means[np.diff(bad_s.searchsorted(edges_s)) > 0, column] = np.nan
             for gap in *history.gaps, *history.silences():
@@ -61,6 +62,31 @@ def whole_means(history: History, edges_s: Times, plain: Floats) -> Floats:
         if gap.cause == "not_deployed":  # it is of no deployment, and so of every channel
             means[(gap.from_s < edges_s[1:]) & (edges_s[:-1] < gap.until_s)] = np.nan
     return means
+
+
+def _await_replacement(history: History, has_slot: NDArray[np.bool_]) -> NDArray[np.bool_]:
+    """For each record, whether it is withdrawn, and no file has gone in since that spans its time.
+
+    Its time may have been wrong, so it is enough that the records on both sides of it have a later revision,
+    or were taken later if it has none. Less than a step before the first or after the last, one side will do.
+    """
+    raw = history.raw
+    waiting = ~has_slot & ~raw.in_doubt & (history.raw_flags == Flag.withdrawn).any(axis=1)
+    for place in np.unique(raw.deployments[waiting]):
+        standing, rows = (np.flatnonzero((raw.deployments == place) & one) for one in (has_slot, waiting))
+        times_s, slots = np.unique(raw.times_s[standing], return_inverse=True)
+        if len(times_s) < 2:
+            continue
+        at_s = raw.times_s[rows]
+        sides = np.stack([times_s.searchsorted(at_s, "right") - 1, times_s.searchsorted(at_s)])
+        are_later = []
+        for ranks in raw.revisions, raw.last_turns:
+            latest = np.full(len(times_s), -1)
+            np.maximum.at(latest, slots, ranks[standing])
+            are_later.append((latest.take(sides, mode="clip") > ranks[rows]).all(axis=0))
+        is_spanned = (2 * times_s[0] - times_s[1] < at_s) & (at_s < 2 * times_s[-1] - times_s[-2])
+        waiting[rows] = ~(is_spanned & (are_later[0] | (are_later[1] & (raw.revisions[rows] == UNNAMED))))
+    return np.asarray(waiting)
 
 
 def _serving(station: Station, channel: Channel) -> list[tuple[float, float, Deployment]]:

@@ -55,8 +55,14 @@ def silences_in(
     )
     if len(steps):
         beside = np.isin(slots, np.concatenate([steps, steps + 1]))
-        taken = runs_of(readings.reading)[arrivals["last"][beside]] * (len(times_s) + 1) + slots[beside]
-        joined = slots[beside][np.isin(taken + 1, taken)]
+        keys = list(zip(readings.mote, readings.payload, strict=True))  # a record's copies have the same
+        slot_of = {
+            keys[last]: slot for last, slot in zip(arrivals["last"][beside], slots[beside], strict=True)
+        }
+        places = [place for place, key in enumerate(keys) if key in slot_of]
+        their_slots = np.array([slot_of[keys[place]] for place in places])
+        taken = runs_of(readings.reading)[places] * (len(times_s) + 1) + their_slots
+        joined = their_slots[np.isin(taken + 1, taken)]
         for step in np.setdiff1d(steps, joined).tolist():
             yield from silence(times_s[step] + 1, times_s[step + 1])
 

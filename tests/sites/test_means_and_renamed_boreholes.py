@@ -1,10 +1,9 @@
-"""A renamed borehole forgets which rows were replaced, and some days wrongly have or lack a mean."""
+"""A renamed borehole knows which rows were replaced, and a day has a mean just if it lacks no row."""
 
 from math import isnan
 
 import pytest
 
-from tests.support.known import known_bug, promised
 from tests.support.sites.camp import ONE, Camp, iso, table
 
 pytestmark = pytest.mark.slow
@@ -34,7 +33,6 @@ def test_a_grown_file_is_told_of_its_replaced_rows_after_a_rename(camp):
     assert camp.series("Crest")[0][0] != -7.5 or "--again" in said
 
 
-@known_bug("T124")
 def test_a_second_submission_brings_a_mean_back_though_the_new_numbers_are_lower(camp):
     camp.site.write_text(ONE)
     camp.restart(0)
@@ -43,11 +41,9 @@ def test_a_second_submission_brings_a_mean_back_though_the_new_numbers_are_lower
     camp.submit(0, rows(range(26)), hour=26)
     camp.submit(0, rows(range(26)), "--again", hour=27)
     camp.fly(28, dead=[0])  # so that only the numbers can show that no row was lost
-    with promised():
-        assert first_mean(camp) == -1.5
+    assert first_mean(camp) == -1.5
 
 
-@known_bug("T125")
 def test_a_day_with_withdrawn_hours_has_no_mean_if_the_logger_is_faster_than_declared(camp):
     camp.site.write_text(site := ONE.replace('"1h"', '"6h"'))
     camp.submit(0, rows(range(26)), hour=26)
@@ -55,5 +51,4 @@ def test_a_day_with_withdrawn_hours_has_no_mean_if_the_logger_is_faster_than_dec
     assert first_mean(camp) == -1.5
     withdrawal = f'name = "wrong"\ndiscard = true\nup_to_revision = 1\nfrom = {iso(7)}\nuntil = {iso(11)}\n'
     camp.site.write_text(f"{site}[[borehole.correction]]\n{withdrawal}")
-    with promised():
-        assert isnan(first_mean(camp))
+    assert isnan(first_mean(camp))
