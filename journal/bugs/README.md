@@ -529,6 +529,8 @@ One decision stands behind several of these: [what may free room](../what-may-fr
 - [A122: a flight with a fast clock wipes out the debts](a122-a-fast-clock-wipes-out-the-debts.md)
 - [A123: a restored backup loses every verdict](a123-a-restored-backup-loses-every-verdict.md)
 - [A124: a sortie says that nothing seals, and exits with 0](a124-a-stalled-sortie-exits-with-0.md)
+- [A125: a rehearsed flight turns back at a quorum, and is then told to fly again](a125-a-rehearsed-flight-turns-back.md)
+- [A126: a survey of slow loggers is overdue for as long as flights meet one quorum](a126-slow-loggers-are-overdue.md)
 - [A pause or an outage put off the warning that nothing seals](m60-a-pause-hid-a-stall.md)
 - [M62: a mote went back to a wrong clock with no mark](m62-a-setting-that-no-flash-took.md)
 - [M63: a mote missed or forgot a step of its clock](m63-steps-that-were-missed.md)
@@ -548,6 +550,7 @@ One decision stands behind several of these: [what may free room](../what-may-fr
 - [M85: after one upload, nothing sealed for hours, though flights came on time](m85-an-upload-stops-seals-off-the-route.md)
 - [M86: a step of the source's clock ended every hold for good](m86-a-step-of-the-clock-ended-every-hold.md)
 - [M87: a board that lost the time of an outage erased readings that no mote held](m87-stale-receipts-after-a-lost-outage.md)
+- [M88: after an undone step of the clock, a restart suspends every hold](m88-a-restart-suspends-every-hold.md)
 - [O1: a flight took the mark off a time that the office had proved wrong](o1-flight-removed-the-offices-doubt.md)
 - [O2: a backup of the stopped office lacked its readings](o2-backup-lacked-the-readings.md)
 - [O3: a left-over log spoilt a restored backup of the office's file](o3-stale-log-over-a-backup.md)

@@ -1,0 +1,9 @@
+# A125: a rehearsed flight turns back at a quorum, and is then told to fly again
+
+**Found by** an independent test of [what a pause leaves owed](../held-pages-owed.md), on a live mesh.
+
+**How it showed.** With a reading every three hours, `fly --route lawnmower` stopped after 8 of 24 motes, exited with 1, and asked for the other 16. So did each further flight on that route. Flights with `--radio` never stop early.
+
+**Cause.** `Collector.is_sure` passes over every quiet debt, even one that is so old that the landing will ask for its motes.
+
+**Test.** `tests/known/test_rehearsed_pauses.py`.

@@ -1,0 +1,9 @@
+# M88: after an undone step of the clock, a restart suspends every hold
+
+**Found by** an independent test of the fix of [M86](m86-a-step-of-the-clock-ended-every-hold.md), on real daemons.
+
+**How it showed.** A source's clock stepped forward and back, and its 2,100 readings stayed held. Then its daemon restarted, with no reboot. None was held any more, and it refused 433 of 450 new readings.
+
+**Cause.** At a boot, `ReceiptDates` doubts every receipt if the clock is in doubt. That flag lasts from any step until the next visit, so it does not show that this outage lost time.
+
+**Test.** `tests/known/test_holds_after_a_restart.py`.
