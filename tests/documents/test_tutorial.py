@@ -9,7 +9,6 @@ import csv
 import json
 import re
 import shutil
-import socket
 import sys
 from contextlib import suppress
 from datetime import datetime
@@ -20,17 +19,13 @@ import pytest
 from frostline.errors import UserError
 from frostline.testbed.live import LiveMesh
 from tests.support.live_mesh import kill
+from tests.support.ports import free_port
 from tests.support.shell import run_script
 
 ROOT = Path(__file__).parents[2]
 PATIENCE_S = 1_800
 GATEWAYS = "## 9. See it without a flight"  # which begins afresh, and has a test of its own
 FETCH = "import sys, urllib.request; urllib.request.urlretrieve(*sys.argv[1:])"
-
-
-def free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return server.getsockname()[1]
 
 
 def script_of(text: str, port: int) -> str:

@@ -21,7 +21,8 @@ from frostline.office.store import Destination, Store, begin_archive
 from frostline.sites.site_file import read_site
 from tests.support.bench import wait_until
 from tests.support.commands import frostline
-from tests.support.office_rig import Broker, Hook, Influx, OfficeRig, free_port
+from tests.support.office_rig import Broker, Hook, Influx, OfficeRig
+from tests.support.ports import free_port
 from tests.support.uploads import news, signed
 
 pytestmark = pytest.mark.slow

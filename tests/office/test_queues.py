@@ -20,7 +20,8 @@ from frostline.sites.site_file import read_site
 from tests.support.bench import wait_until
 from tests.support.commands import frostline
 from tests.support.drone.archives import spoil
-from tests.support.office_rig import Broker, Hook, Influx, OfficeRig, free_port
+from tests.support.office_rig import Broker, Hook, Influx, OfficeRig
+from tests.support.ports import free_port
 from tests.support.uploads import signed
 
 pytestmark = [pytest.mark.slow, pytest.mark.filterwarnings("ignore::UserWarning")]

@@ -29,15 +29,11 @@ from frostline.formats.survey_file import pack_survey, read_survey
 from frostline.gateway.client import Client, NotStored, read_credential
 from tests.support.bench import wait_until
 from tests.support.commands import PROGRAM, frostline
+from tests.support.ports import free_port
 from tests.support.uploads import batch, signed, upload
 
 PROBE = ProbeLayout([0, 0.5, 1])
 SURVEY = Survey("ridge", 24, 10, "pages", bytes(32), holders=3, depths_m=PROBE.depths_m)
-
-
-def free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return server.getsockname()[1]
 
 
 def is_listening(port: int) -> bool:

@@ -3,7 +3,6 @@
 import json
 import re
 import shutil
-import socket
 import subprocess
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -18,6 +17,7 @@ from frostline.formats.health import Battery
 from frostline.formats.survey import Survey
 from frostline.formats.survey_file import pack_survey
 from tests.support.bench import wait_until
+from tests.support.ports import free_port
 from tests.support.report.runs import SLID
 from tests.support.sites.camp import ONE
 from tests.support.watch.watching import (
@@ -46,8 +46,7 @@ def prometheus(folder: Path, address: str) -> Iterator[Query]:
     settings = settings.replace("127.0.0.1:8750", urlsplit(address).netloc).replace(": 1m", ": 2s")
     (folder / "prometheus.yml").write_text(settings)
     (folder / "frostline-rules.yml").write_text(rules)
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        listening = f"127.0.0.1:{free.getsockname()[1]}"
+    listening = f"127.0.0.1:{free_port()}"
 
     def query(expression: str) -> dict[Series, float]:
         assert server.poll() is None
