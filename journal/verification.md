@@ -3,6 +3,16 @@
 Edits to tests and checkers were reviewed afterwards, apart from the work that made them
 ([replaced-tests.md](replaced-tests/README.md), and [below](#changes-made-after-a-test-failed)). Runs that failed are listed too. The newest come first.
 
+## Since release 0.6.0
+
+| check | commit | result |
+| --- | --- | --- |
+| `.ci/run` | 7714c13c | **failed** in 1 of 11,989 tests. Another process took the port of a test's office while that was down. Such ports now come from below the system's own range, and stay claimed. |
+| the scripts of 0.6.0's open bugs | 6bf5cefb | 88 of 93 hold. **Three still show A107 or S87.** Two give no verdict, since their files state no unit, and hold with `unit = "C"`. |
+| the landslide on 3,000 simulated motes | 6bf5cefb | every promise kept: all 43,415 readings sealed within 90 minutes, and the busiest 1% spent 244.0 mJ a reading on the ideal radio |
+| timings against 0.6.0 on a quiet machine | 7714c13c | **no figure,** since the limit of 200 seconds that was set was too short for either commit |
+| the weathers at 3,000 motes, the whole tortures, `make history`, `history-landslides`, `blackbox` and `model` | | **not run** |
+
 ## Release 0.6.0
 Two small changes of `src/` followed 7d72cde1: [a race in the testbed](pages-on-many-machines.md#a-fault-of-the-testbed), and a guard against [a record that is too short](release-checks.md).
 

@@ -628,6 +628,12 @@ One decision stands behind several of these: [what may free room](../what-may-fr
 - [T112: sound files are refused for a change of unit or clock](t112-sound-files-are-refused-as-a-change-of-unit-or-clock.md)
 - [T113: `--follow` drops a profile after a sensor dies](t113-follow-drops-a-profile-after-a-sensor-dies.md)
 - [T114: the rest of a split line gets a wrong date](t114-a-fragment-after-copytruncate-gets-a-wrong-date.md)
+- [T116: a day had a mean though no logger was deployed for part of it](t116-means-between-deployments.md)
+- [T117: an export with --from cut an earlier export's series](t117-exports-of-a-shorter-time.md)
+- [T118 and T115: an edit of the site file that was undone stayed in force](t118-undone-edits.md)
+- [T120: a plan said that an event loses 0 minutes](t120-events-that-bury-no-logger.md)
+- [T121: between flights, the rows lost at a change of mote were in no gap](t121-gaps-at-a-change-of-mote.md)
+- [T122: a logger that worked again stayed stopped](t122-a-logger-that-works-again.md)
 - [T123: a renamed borehole forgets which rows were replaced](t123-keep-last-after-a-rename.md)
-- [T124: `--again` brings back the mean of a restart only by luck](t124-again-and-a-restarts-mean.md)
-- [T125: a day has a mean though some of its hours were withdrawn](t125-a-mean-despite-withdrawn-hours.md)
+- [T124: --again brought a restart's mean back only by luck](t124-again-and-a-restarts-mean.md)
+- [T125: a day had a mean though four of its hours were withdrawn](t125-a-mean-despite-withdrawn-hours.md)
