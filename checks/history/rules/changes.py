@@ -24,7 +24,8 @@ def the_window_waits_for_every_mote(history):
                 holds = _may_have_it(history, mote, change, flight)
                 yield "O32 a longer window waits for every mote", holds, f"{flight.where}: mote {mote}"
         if flight.before and history.window_told_by(flight) < history.window_told_by(flight.before):
-            has_lost = any(history.at("loss", mote, until=flight.t1) for mote in history.motes)
+            since = history.of["change"][0]["t1"]
+            has_lost = any(history.at("loss", mote, since, flight.t1) for mote in history.motes)
             holds = has_lost and bool(flight.change["motes_without"])  # which may have lost it too
             yield "O32 a longer window lapses only for a mote that has lost it", holds, flight.where
         if history.met_all(flight):
