@@ -52,6 +52,25 @@ def test_a_window_that_is_promised_before_the_last_mote_was_met_is_caught():
     assert breaches(record(first_promise=30)) == {"O32 a longer window waits for every mote"}
 
 
+@pytest.mark.parametrize(
+    ("hour", "mote", "how", "is_excused"),
+    [
+        (21, 2, "wipe", True),
+        (21, 0, "rollback", True),
+        (14, 0, "rollback", False),
+        (21, 0, "misread", False),
+        (23, 0, "wipe", False),
+    ],
+)
+def test_a_window_lapses_only_for_a_loss_that_can_have_undone_the_change(hour, mote, how, is_excused):
+    sound = record()
+    events = [*sound.events, event(hour, "loss", mote=mote, how=how), *flight(22, [0, 1], 12)]
+    lapsed = Record(sorted(events, key=lambda one: one["t0"]), {}, sound.logs)
+    assert (
+        "O32 a longer window lapses only for a mote that has lost it" not in breaches(lapsed)
+    ) == is_excused
+
+
 @pytest.mark.parametrize("name", OF_CHANGES)
 def test_each_mutation_is_caught(name):
     OF_CHANGES[name](mutant := record())

@@ -1,6 +1,7 @@
 """No flash vouches for the time before the drone first met it, since a first image may be a copy."""
 
 import shutil
+from contextlib import nullcontext, suppress
 from pathlib import Path
 
 import pytest
@@ -9,6 +10,7 @@ from frostline.drone.archive import ARCHIVE, MissingBatch, open_archive
 from frostline.drone.flight import Flight
 from frostline.formats.batch import NAME_BYTES, BatchName
 from frostline.formats.survey import HOUR_S
+from frostline.mote.ports import Refused
 from tests.support.bench import SIX
 from tests.support.desk import Desk
 from tests.support.watch.watching import Watched
@@ -75,20 +77,30 @@ def test_a_late_first_flight_returns_all_and_leaves_no_gap(desk: Desk) -> None:
     assert list(desk.export()[1].values()) == [*["unconfirmed"] * 10, "complete", "complete"]
 
 
-def test_a_late_first_flight_says_that_readings_may_have_been_erased(desk: Desk, rng) -> None:
-    """With little room, pages from before the window are erased."""
+def _fill_the_flashes_for_a_day(desk: Desk, rng, *, knows_window: bool) -> str:
+    """Seal a reading whose source then dies, and fly after a day's load over k. Return that reading."""
     for mote, host in desk.hosts.items():
         del host.mote.state.store.chip.free[12 if mote == 1 else 9 :]
-        host.mote.state.store.ages.knows_window = True  # or it would erase nothing under this load over k
+        host.mote.state.store.ages.knows_window |= knows_window
     lost = desk.seal(0)
     desk.kill(0)
     while desk.now_s < 24 * HOUR_S:
         for _ in range(20):
-            desk.awake()[1].offer(rng.randbytes(64))
+            with nullcontext() if knows_window else suppress(Refused):  # a mote that cannot erase refuses
+                desk.awake()[1].offer(rng.randbytes(64))
         desk.wait(HOUR_S)
     desk.fly()
-    assert lost not in desk.export()[0]
+    return lost
+
+
+def test_a_late_first_flight_says_that_readings_may_have_been_erased(desk: Desk, rng) -> None:
+    """With little room, motes that know their window erase pages from before it."""
+    assert _fill_the_flashes_for_a_day(desk, rng, knows_window=True) not in desk.export()[0]
     assert "may have been erased" in desk.fly().stdout
+
+
+def test_motes_that_may_have_lost_a_longer_window_erase_nothing_under_a_load_over_k(desk: Desk, rng) -> None:
+    assert _fill_the_flashes_for_a_day(desk, rng, knows_window=False) in desk.export()[0]
 
 
 def test_a_late_first_flight_is_no_trouble_if_the_survey_had_taken_no_reading(desk: Desk) -> None:

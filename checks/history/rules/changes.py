@@ -24,9 +24,9 @@ def the_window_waits_for_every_mote(history):
                 holds = _may_have_it(history, mote, change, flight)
                 yield "O32 a longer window waits for every mote", holds, f"{flight.where}: mote {mote}"
         if flight.before and history.window_told_by(flight) < history.window_told_by(flight.before):
-            since = history.of["change"][0]["t1"]
-            has_lost = any(history.at("loss", mote, since, flight.t1) for mote in history.motes)
-            holds = has_lost and bool(flight.change["motes_without"])  # which may have lost it too
+            motes = flight.change["motes_without"]
+            holds = any(history.at("loss", mote, until=flight.t1) for mote in motes)
+            holds = holds or _may_have_lost_it_too(history, motes, flight)
             yield "O32 a longer window lapses only for a mote that has lost it", holds, flight.where
         if history.met_all(flight):
             yield "O32 a flight over all motes promises the new window", is_promised, flight.where
@@ -49,6 +49,14 @@ def _may_have_it(history, mote, change, flight):
     was_met = any(one.mishap or not one.has_landed or one.state_of(mote) != "silent" for one in since)
     is_logged = mote < history.survey.micro or "Resized" in history.record.logs.get(f"{mote}.log", "")
     return was_met and is_logged
+
+
+def _may_have_lost_it_too(history, motes, flight):
+    """The flight missed some of these motes, and met one that was wiped or rolled back after a change."""
+    since = history.of["change"][0]["t1"]
+    met = [mote for mote in history.motes if flight.state_of(mote) != "silent"]
+    losses = {loss["how"] for mote in met for loss in history.at("loss", mote, since, flight.t1)}
+    return bool(losses & {"wipe", "rollback"} and set(motes) - set(met))
 
 
 def _never_written_off(history, flight):
