@@ -7,6 +7,7 @@ Edits to tests and checkers were reviewed afterwards, apart from the work that m
 
 | check | commit | result |
 | --- | --- | --- |
+| `.ci/run` | 64a28e84 | **failed** in 2 tests, from [a fix of A125](bugs/a125-a-rehearsed-flight-turns-back.md), which was then taken back. The other 12,007 passed. |
 | `.ci/run` | 7714c13c | **failed** in 1 of 11,989 tests. Another process took the port of a test's office while that was down. Such ports now come from below the system's own range, and stay claimed. |
 | the scripts of 0.6.0's open bugs | 6bf5cefb | 88 of 93 hold. **Three still show A107 or S87.** Two give no verdict, since their files state no unit, and hold with `unit = "C"`. |
 | the landslide on 3,000 simulated motes | 6bf5cefb | every promise kept: all 43,415 readings sealed within 90 minutes, and the busiest 1% spent 244.0 mJ a reading on the ideal radio |

@@ -440,9 +440,7 @@ class Collector:
         if not is_due or not self._survey.is_quorum(self.reaching) or self._haul.lacks_a_sealed_batch():
             return False
         is_sure = max(self.cover().since_s, self.joins_from_s) <= self.needed_s
-        if is_sure:
-            debts, awaited = self.held_debts()
-            is_sure = not awaited and all(one.is_quiet for one in debts)
+        is_sure = is_sure and all(one.is_quiet for one in self.held_debts()[0])
         self._judged_at = 0 if is_sure else len(self.reaching)
         return is_sure
 
