@@ -1,9 +1,11 @@
 """Where does the time of a round go? It prints the tables of journal/where-the-time-goes.md.
 
     python -m benchmarks.turn_times --motes 3000 --rate 800 --hours 3
+    python -m benchmarks.turn_times --season snow --grade harsh --from-hour 3 --hours 8
 
-It plays a rough reference basin on the board, and looks into every mote once a second. A *phase* is one
-crossing of the round's tree. Rounds that begin in the first hour, while motes find each other, are left out.
+It plays a reference basin on the board, in calm weather or in a `--season` of `benchmarks.weathers`, and
+looks into every mote once a second. A *phase* is one crossing of the round's tree. Rounds that begin before
+`--from-hour` are left out, since in the first hour the motes find each other.
 """
 
 import argparse
@@ -22,10 +24,14 @@ if __name__ == "__main__":
     restart_compiled()
 
 from benchmarks.main_job import write_traffic
+from benchmarks.weathers.seasons import Site, write_season
 from frostline.csv_files import rows_of
 from frostline.formats.limits import HOUR_S
+from frostline.mote.events import RoundDecided
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.sim.scenario.resolve import resolve_scenario
+from frostline.record.mote_events import read_mote_events
+from frostline.sim.scenario.resolve import load_scenario, resolve_scenario
+from frostline.sim.scenario.resolved import ResolvedScenario
 from frostline.sim.simulator import Simulator
 
 PHASES = "joined", "reported", "stored", "voted", "told"
@@ -174,47 +180,67 @@ def fewest_hops(links: list[dict[int, float]], leader: int) -> int:
     return hops
 
 
-def print_readings(run: Path, hours: int) -> None:
-    rows = [row for row in rows_of(run / "ledger.csv") if 1 <= float(row["at"]) < hours - 1]
+def print_readings(run: Path, from_hour: int, hours: int) -> None:
+    rows = [row for row in rows_of(run / "ledger.csv") if from_hour <= float(row["at"]) < hours - 1]
     waits = sorted(60 * (float(row["sealed_at"] or "inf") - float(row["at"])) for row in rows)
     print(f"a reading seals in {median(waits):.0f} minutes, and the slowest 1% in", end=" ")
     print(f"{waits[int(0.99 * len(waits))]:.0f} or more")
 
 
+def print_decisions(run: Path, from_hour: int, motes: int) -> None:
+    """Of the rounds that over half of the motes joined."""
+    events = (event for hour, _, event in read_mote_events(run) if hour >= from_hour)
+    pages = [one for one in events if isinstance(one, RoundDecided) and 2 * one.members > motes]
+    ends = Counter("sealed" if page.sealed else page.obstacle for page in pages if page.batches)
+    print("pages:", "; ".join(f"{end} ({count})" for end, count in ends.most_common()))
+
+
+def season_of(options: argparse.Namespace, folder: Path) -> ResolvedScenario:
+    motes, hours, seed = options.motes, options.hours, options.seed
+    if options.season:
+        site, radio = Site(motes, options.rate), {"model": "board"}
+        return load_scenario(write_season(folder, options.season, site, options.grade, seed, radio, hours))
+    traffic = folder / "readings.csv"
+    write_traffic(traffic, motes, options.rate, 64, hours, random.Random(seed))
+    table = {
+        "name": "turn-times",
+        "seed": seed,
+        "hours": hours,
+        "readings_per_hour": 1,
+        "basin": {"motes": motes, "shape": "reference"},
+        "radio": {"shadowing": options.grade, "model": "board"},
+        "traffic": {"readings": str(traffic)},
+    }
+    season = resolve_scenario(table, folder / "scenario.toml")
+    return replace(season, readings_per_hour=options.rate, chosen_quorum=motes * 92 // 300)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    for name, default in ("motes", 3_000), ("rate", 800), ("hours", 3), ("seed", 301):
+    for name, default in ("motes", 3_000), ("rate", 800), ("from-hour", 1), ("hours", 3), ("seed", 301):
         parser.add_argument(f"--{name}", type=int, default=default)
+    parser.add_argument("--season")
+    parser.add_argument("--grade", choices=("rough", "harsh"), default="rough")
     options = parser.parse_args()
-    motes, hours = options.motes, options.hours
+    motes, from_hour, hours = options.motes, options.from_hour, options.hours
     with TemporaryDirectory() as folder:
-        traffic, run = Path(folder, "readings.csv"), Path(folder, "run")
-        write_traffic(traffic, motes, options.rate, 64, hours, random.Random(options.seed))
-        table = {
-            "name": "turn-times",
-            "seed": options.seed,
-            "hours": hours,
-            "readings_per_hour": 1,
-            "basin": {"motes": motes, "shape": "reference"},
-            "radio": {"shadowing": "rough", "model": "board"},
-            "traffic": {"readings": str(traffic)},
-        }
-        season = resolve_scenario(table, Path(folder, "scenario.toml"))
-        season = replace(season, readings_per_hour=options.rate, chosen_quorum=motes * 92 // 300)
+        season, run = season_of(options, Path(folder)), Path(folder, "run")
         simulator: Any = Simulator(season, run, DEFAULT_PROTOCOL)
-        simulator.run_until(1)
+        simulator.run_until(from_hour)
         boards = simulator.meter.boards
         before = [(board.processor_s, board.flash_s) for board in boards]
         seen: dict[bytes, Round] = {}
-        for now_s in range(HOUR_S, hours * HOUR_S):
+        for now_s in range(from_hour * HOUR_S, hours * HOUR_S):
             simulator.run_until(now_s / HOUR_S)
             look(simulator, seen, now_s)
         simulator.run_until(hours)
         simulator.finish()
-        radios = [row for row in rows_of(run / "radio.csv") if int(row["hour"])]
-        print_readings(run, hours)
+        radios = [row for row in rows_of(run / "radio.csv") if int(row["hour"]) >= from_hour]
+        print_readings(run, from_hour, hours)
+        print_decisions(run, from_hour, motes)
+    counted_s = (hours - from_hour) * HOUR_S - LAST_ROUND_S
     rounds = [parts for parts in seen.values() if 2 * len(parts) > motes and times_of(parts, "voted")]
-    rounds = [parts for parts in rounds if HOUR_S < start_of(parts) < hours * HOUR_S - LAST_ROUND_S]
+    rounds = [parts for parts in rounds if 0 < start_of(parts) - from_hour * HOUR_S < counted_s]
     links = [dict(its) for its in season.basin.links]
     leaders = [min(parts, key=lambda mote: parts[mote].depth) for parts in rounds]
     depth = median(max(part.depth for part in parts.values()) for parts in rounds)
