@@ -131,6 +131,7 @@ _OTHERS = {
     "neck": Weather([], None, hours=6),
     "uneven": Weather([], None, hours=6),
     "storms": Weather(_storms(), None, (23.9, 47.9), _STORMY_HOURS),
+    "partition": Weather([_fault("partition", until=5, disc=_corner(1 / 3))], 5, hours=12),
     "flap-fast": Weather(_flaps(5, 5), None, hours=32),
     "flap-slow": Weather(_flaps(50, 20), None, hours=32),
     "leak": Weather([], None, hours=32),
@@ -141,7 +142,7 @@ GROUPS = {
     "kills": ["kill-owner", "kill-relay"],
     "rates": ["rate-1600", "rate-3200", "twice-1600", "twice-3200"],
     "grounds": ["loss-40", "loss-50", "neck", "uneven"],
-    "seasons": ["storms", "flap-fast", "flap-slow", "leak"],
+    "seasons": ["storms", "partition", "flap-fast", "flap-slow", "leak"],
     "glaciers": [f"scenarios/{name}{OUTLINE}" for name in ("cirque", "long-tongue", "branching")],
     "month": ["month"],
 }

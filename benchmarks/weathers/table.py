@@ -69,6 +69,10 @@ def _weathers(results: dict[Trial, Result]) -> Iterator[str]:
                 yield _row(", ".join([Path(name).stem, *notes]), grade, *cells)
     runs = [result for trial, result in results.items() if trial.name in WEATHERS]
     yield f"\nPromise 7 was kept in {sum(map(_is_in_time, runs))} of {len(runs)} weathers.\n" if runs else ""
+    for trial, result in results.items():
+        if trial.name == "partition" and result.backlog:
+            took = "never sealed" if result.backlog_hours is None else f"took {result.backlog_hours:g} hours"
+            yield f"{_label(trial)}: 99% of a backlog of {result.backlog:,} {took}.\n"
 
 
 def _figures(runs: list[Result]) -> list[str]:

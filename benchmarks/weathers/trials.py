@@ -16,7 +16,7 @@ from typing import Any
 import msgspec
 from msgspec import Struct
 
-from benchmarks.weathers.seasons import START, WEATHERS, Site, weather_of, write_season
+from benchmarks.weathers.seasons import START, Site, weather_of, write_season
 from frostline.csv_files import rows_of
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.record.figures import figures_of
@@ -64,6 +64,8 @@ class Result(Struct):
     busiest_mj: float = 0
     hourly_mj: list[float] = []  # of the mean mote
     cleared_hour: float = 0  # when the last reading from before the trouble's end sealed
+    backlog: int = 0  # the readings that survivors had pending at the trouble's end
+    backlog_hours: float | None = None  # from then until 99% of them had sealed; None if they never did
     in_time: float = 0  # the share that sealed in 90 minutes, of all offered until 90 minutes before the end
     p99_minutes: float | None = None  # of those of them that a survivor accepted; None if 99% never sealed
     came_home: float | None = None  # the yield
@@ -140,14 +142,20 @@ def measure_seals(result: Result, run: Path, hours: int) -> None:
     ]
     due = [(sealed_at - at, is_kept) for at, sealed_at, is_kept in ledger if at <= hours - _IN_TIME_HOURS]
     result.in_time = fmean(wait <= _IN_TIME_HOURS for wait, _ in due)
-    waits = sorted(wait for wait, is_kept in due if is_kept)
-    p99_hours = waits[ceil(0.99 * len(waits)) - 1] if waits else inf
+    p99_hours = _p99([wait for wait, is_kept in due if is_kept])
     result.p99_minutes = round(60 * p99_hours, 1) if p99_hours < inf else None
     result.sealed_hourly = sum(_WARM_HOUR <= at <= hours for _, at, _ in ledger) / (hours - _WARM_HOUR)
-    if over_hour := result.trial.name in WEATHERS and WEATHERS[result.trial.name].over_hour:
+    if over_hour := weather_of(result.trial.name).over_hour:
+        backlog = [sealed_at for at, sealed_at, is_kept in ledger if is_kept and at < over_hour < sealed_at]
+        result.backlog, drained_hour = len(backlog), _p99(backlog)
+        result.backlog_hours = round(drained_hour - over_hour, 2) if drained_hour < inf else None
         # Readings whose sources are dead or cut off never seal, and are no backlog.
         waited = (sealed_at for at, sealed_at, _ in ledger if at < over_hour and sealed_at < inf)
         result.cleared_hour = max([over_hour, *waited])
+
+
+def _p99(hours: list[float]) -> float:
+    return sorted(hours)[ceil(0.99 * len(hours)) - 1] if hours else inf
 
 
 def measure_cost(result: Result, run: Path, hours: int) -> None:

@@ -193,6 +193,18 @@ def test_every_offer_counts_towards_the_share_in_time(tmp_path: Path) -> None:
     assert (result.in_time, result.p99_minutes, result.sealed_hourly) == (0.25, 120, 0.5)
 
 
+def test_a_backlog_is_what_was_pending_at_the_healing_and_has_drained_at_99_percent(tmp_path: Path) -> None:
+    (tmp_path / "faults.csv").write_text("kind,mote\n")
+    rows = ["1,0,accepted,2", "4,0,refused,", "4,0,accepted,", "6,0,accepted,9", "3,0,accepted,6.25"]
+    rows += ["4,1,accepted,5.5"] * 98
+    (tmp_path / "ledger.csv").write_text("\n".join(["at,mote,outcome,sealed_at", *rows]))
+    result = made_up(Trial("partition", 1, None, None, SITE))
+    measure_seals(result, tmp_path, 12)
+    assert "partition, rough, seed 1: 99% of a backlog of 100 took 1.25 hours.\n" in lines([result])
+    (cut,) = season(tmp_path, "partition").faults
+    assert (cut.at_s / 3600, cut.until_s / 3600, len(cut.motes)) == (3, 5, 33)
+
+
 @pytest.mark.long
 def test_an_owner_dies_in_each_hour_of_the_trouble(tmp_path: Path) -> None:
     result = play(tmp_path, Trial("kill-owner", 1, "ideal", None, Site.of(60), hours=5))
