@@ -16,12 +16,11 @@ Offering a replaced row again by itself would mend the first case. But the next 
 A flight no longer orders two values across a restart, so some that 0.6.0 chose between are now conflicts. The export names the correction that settles them.
 
 ## Several users
-Each user had a record of their own, so a grown file's old rows were passed over with no word though another user had replaced them. Now `sensor submit --site` also lists each row in the folder `logger-rows` beside the site file, in about 100 bytes. The list gets the permissions of the site file's folder. Every user's record learns from it, even while it follows a file. A number that only rises orders the lines of both, so a list that lacks some rows undoes nothing. A user who cannot write the list is told.
+Each user had a record of their own, so a grown file's old rows were passed over with no word though another user had replaced them. Now `sensor submit --site` also gives the daemon a line for each row, of about 100 bytes, which it syncs to `rows.txt` in its folder. Every user's record learns from that list, even while it follows a file. A number that only rises orders the lines of both, so a list that lacks some rows undoes nothing. The user is told if the daemon cannot keep the list, or is of release 0.6.0.
+
+The list first lay beside the site file. That failed for two users who each gave their own copy of that file, since the daemon is the one place that they must share. The move costs two requests and one sync for each row.
 
 A row that the mote still has is also named if the mote has forgotten its rival, since that may yet come home.
 
-## What is still open
-Two users who each give their own copy of the site file still know nothing of each other. The one place that they must share is the daemon's socket, but that is usually in `/run`, where a list would be lost at each reboot. The full fix is for the daemon to keep the list, which needs a new request. `tests/known/test_rows_of_two_users.py` shows the case.
-
 ## The test
-`tests/sites/test_edits.py`, from `test_keep_last_gives_the_last_value_that_was_taken_or_a_conflict` on, and `tests/sites/test_several_users.py`.
+`tests/sites/test_edits.py`, from `test_keep_last_gives_the_last_value_that_was_taken_or_a_conflict` on, `tests/sites/test_several_users.py` and `tests/device/test_row_list.py`.

@@ -1,13 +1,11 @@
-"""Users who submit files for one mote learn of each other's rows, from a list beside the site file."""
+"""Users who submit files for one mote learn of each other's rows, from a list that its daemon keeps."""
 
-import os
 import random
-import stat
 
 import pytest
 
-from frostline.device.sensor import Sensor
-from frostline.inputs.loggers.shared_rows import FOLDER, SharedRows
+from frostline.device.sensor import NoDaemon, Sensor
+from frostline.inputs.loggers.shared_rows import Added, SharedRows
 from frostline.inputs.loggers.taken import Taken
 from tests.support.sites.camp import ONE, table
 
@@ -55,7 +53,24 @@ def test_several_users_get_what_one_would_whatever_their_clock_does(camp, give, 
     assert surface(camp) == last
 
 
-def test_the_list_of_another_copy_of_the_site_file_does_not_undo_what_a_user_knows(camp, give):
+def test_users_who_each_have_a_copy_of_the_site_file_learn_of_each_others_rows(camp, give):
+    give(0, {0: -1.5})
+    (copy := camp.folder / "copy/site.toml").parent.mkdir()
+    copy.write_text(KEEP_LAST)
+    first, camp.site = camp.site, copy
+    give(1, {0: -7.5})
+    camp.site = first
+    assert "are not taken again" in give(0, {0: -1.5, 1: -1.5}).stderr
+
+
+def test_a_list_that_was_lost_does_not_undo_what_a_user_knows(camp, give):
+    give(0, {0: -1.5})
+    give(0, {0: -7.5})
+    (camp.folder / "rows-0.txt").unlink()
+    assert "are not taken again" in give(0, {0: -1.5, 1: -1.5}).stderr
+
+
+def test_another_copy_of_the_site_file_does_not_undo_what_a_user_knows(camp, give):
     give(0, {0: -1.5})
     first, camp.site = camp.site, camp.folder / "copy/site.toml"
     camp.site.parent.mkdir()
@@ -74,30 +89,29 @@ def test_a_rival_that_a_wiped_mote_has_forgotten_is_still_named(give, monkeypatc
     assert "are not taken again" in give(0, {0: -1.5, 1: -1.5}).stderr
 
 
-def test_a_user_who_cannot_write_the_list_is_told_and_the_rows_go_in(camp, give):
-    camp.site.with_name(FOLDER).write_text("a file is in the folder's way")
+def test_a_user_is_told_if_the_list_cannot_be_written_and_the_rows_go_in(camp, give):
+    (camp.folder / "rows-0.txt").mkdir()
     assert "If other users submit" in give(0, {0: -1.5}).stderr
     assert surface(camp) == {0: -1.5}
 
 
-@pytest.mark.parametrize("mode", [0o700, 0o775])
-def test_the_list_has_the_permissions_of_the_site_files_folder(camp, give, mode):
-    camp.folder.chmod(mode)
-    before = os.umask(0o027)
-    try:
-        give(0, {0: -1.5})
-    finally:
-        os.umask(before)
-    [path] = camp.site.with_name(FOLDER).iterdir()
-    assert [stat.S_IMODE(one.stat().st_mode) for one in (path.parent, path)] == [mode, mode & 0o666]
+def test_a_row_that_the_daemon_missed_is_listed_once_it_is_back(camp, monkeypatch):
+    def be_down(*_):
+        raise NoDaemon("down")
+
+    shared, row = SharedRows(Sensor("0"), 1), Added("digest", "0-1", "slot", "values", 1)
+    with monkeypatch.context() as patch:
+        patch.setattr(Sensor, "_ask", be_down)
+        shared.add(row)
+    assert shared.news() == [row] == SharedRows(Sensor("0"), 1).news()
 
 
-def test_a_follower_learns_of_a_mending_while_it_runs_and_past_a_torn_line(tmp_path):
-    shared = [SharedRows(tmp_path / "site.toml", tmp_path / "taken.txt") for _ in range(2)]
+def test_a_follower_learns_of_a_mending_while_it_runs_and_past_a_torn_line(camp):
+    shared = [SharedRows(Sensor("0"), 1) for _ in range(2)]
     follower, mender = (Taken(None, one) for one in shared)
     follower.slot_of = mender.slot_of = lambda payload: ("slot", payload.decode())
     follower.add(b"spike", "0-1")
-    with shared[0].path.open("a") as file:
+    with (camp.folder / "rows-0.txt").open("a") as file:
         file.write("\ntorn 0-2 slot other 7f")
     mender.add(b"right", "0-3")
     follower.check([b"spike"], lambda reading: "unknown" if reading == "0-1" else "sealed")

@@ -12,6 +12,7 @@ from frostline.errors import UserError
 if TYPE_CHECKING:
     from frostline.cli.logger_file import LoggerFile
     from frostline.inputs.loggers.description import Decimals
+    from frostline.inputs.loggers.shared_rows import SharedRows
 
 _NAMES = {
     "zone",
@@ -98,16 +99,19 @@ def check_csv_options(is_csv: bool, in_hex: bool, of_csv: dict[str, Any]) -> Non
 
 
 def logger_file(
-    path: str, depths_m: Sequence[float], mote: Sequence[Any], of_csv: dict[str, Any], is_shared: bool = False
+    path: str,
+    depths_m: Sequence[float],
+    mote: Sequence[Any],
+    of_csv: dict[str, Any],
+    shared: "SharedRows | None" = None,
 ) -> "LoggerFile":
     """Build the `LoggerFile` for `path` from the options of `--csv`.
 
-    `mote` identifies the mote among all surveys, and ends in its id. `depths_m` are its survey's. A mote
-    `is_shared` if other users can submit to it too.
+    `mote` identifies the mote among all surveys, and ends in its id. `depths_m` are its survey's. `shared`
+    is its list of all users' rows, if others can submit to it too.
     """
     from frostline.cli.logger_file import LoggerFile
     from frostline.inputs.loggers.profiles import Told
-    from frostline.inputs.loggers.shared_rows import SharedRows
     from frostline.inputs.loggers.taken import Taken, record_for
     from frostline.inputs.loggers.times import ShownOrder
     from frostline.inputs.loggers.zones import ZONE_EXAMPLES, zone_named
@@ -125,7 +129,6 @@ def logger_file(
         if set(given) == {None}:
             raise UserError(f"{option} leaves every column out; give a depth for one at least")
     ignored = [*of_csv["ignore"], *(name for name, depth_m in by_heading.items() if depth_m is None)]
-    shared = SharedRows(of_csv["site"], record_for(*mote)) if is_shared and of_csv["site"] else None
     logger, taken = None, Taken(record_for(*mote), shared)
     told = Told(
         zone,

@@ -31,6 +31,7 @@ from frostline.device.outage import OutageWatch
 from frostline.device.radio import DRONE, Radio, eui64_of, radio_opener
 from frostline.device.radio_port import RadioPort
 from frostline.device.refusal_file import RefusalFile
+from frostline.device.row_list import add_row, rows_from
 from frostline.device.seal_watch import SealWatch
 from frostline.device.sensor_server import SensorServer, Undatable, listen_at
 from frostline.device.settings_file import MoteSettings, read_settings
@@ -195,6 +196,7 @@ class Daemon:
         self._seals = SealWatch(self._mote, lambda: self._fates.unsealed_since_s)
         self._note_fates()
         self._refusals = RefusalFile(folder.refusals, self._mote.state, self._mote.source.refusal_count)
+        self._rows = folder.rows
         self._saved_s = self._mote.state.now_s
         booted_s = uptime_s()
         if self._keeps_pace:
@@ -374,6 +376,10 @@ class Daemon:
             case {"do": "status"}:
                 self._catch_up()
                 return self._status()
+            case {"do": "list_row", "row": str(line)}:
+                return add_row(self._rows, line)
+            case {"do": "listed_rows", "from": int(first_byte)}:
+                return rows_from(self._rows, first_byte)
         return {"error": "the requests are submit with a payload, fate with a reading, and status"}
 
     def _catch_up(self) -> None:

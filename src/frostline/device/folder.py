@@ -17,6 +17,7 @@ class MoteFolder:
         self.upgrade = path / "upgrade.img"  # only while a former release's flash is being rewritten
         self.unread = path / "unread.img"  # only while blocks of that flash have yet to be read
         self.fates = path / "fates.txt"
+        self.rows = path / "rows.txt"  # only once a site file's rows have been submitted
         self.clock_setting = path / "clock.txt"  # only while the flash will not take it
         self.system_clock = path / "system-clock.txt"  # how it last stood to the system's uptime
         self.radio_lead = path / "radio-lead.txt"  # of a co-processor's clock on the system's

@@ -100,6 +100,15 @@ class Sensor:
     def status(self, timeout_s: float = inf) -> dict[str, Any]:
         return self._ask({"do": "status"}, timeout_s)
 
+    def list_row(self, line: str, timeout_s: float = inf) -> None:
+        """Add a line to the daemon's list of submitted rows, which `sensor submit --site` keeps there."""
+        self._ask({"do": "list_row", "row": line}, timeout_s)
+
+    def listed_rows(self, first_byte: int, timeout_s: float = inf) -> tuple[list[str], int]:
+        """Some lines of that list, and the byte at which the next begin."""
+        reply = self._ask({"do": "listed_rows", "from": first_byte}, timeout_s)
+        return reply["rows"], reply["next"]
+
     def _ask(self, request: dict[str, Any], timeout_s: float = inf) -> dict[str, Any]:
         with socket.socket(socket.AF_UNIX) as link:
             within_s = min(self._reply_within_s, max(timeout_s, GRACE_S))

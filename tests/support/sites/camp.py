@@ -7,7 +7,8 @@ from pathlib import Path
 
 from frostline.analysis import SurveyWarning, load
 from frostline.csv_files import rows_of
-from frostline.device.sensor import Sensor
+from frostline.device.row_list import add_row, rows_from
+from frostline.device.sensor import Sensor, Untold
 from frostline.drone.archive import Health, HealthRow, open_archive
 from frostline.drone.coverage import Cover
 from frostline.drone.decode import Recovered
@@ -61,6 +62,19 @@ def table(header: str, rows: dict[float, object]) -> str:
     return f"time,{header}\n" + "".join(f"{iso(hour)},{cells}\n" for hour, cells in rows.items())
 
 
+def list_rows_in(folder: Path, patch) -> None:
+    """Stands in for the daemons' lists of submitted rows, with their own code."""
+
+    def ask(client, request, _):
+        path = folder / f"rows-{client.socket.name}.txt"
+        reply = add_row(path, request["row"]) if "row" in request else rows_from(path, request["from"])
+        if "error" in reply:
+            raise Untold(reply["error"])
+        return reply
+
+    patch.setattr(Sensor, "_ask", ask)
+
+
 class Killed(BaseException):
     """Nothing of the command runs after it."""
 
@@ -93,6 +107,7 @@ class Camp:
             Sensor, "submit", lambda client, payload, *_, **__: self.take(int(client.socket.name), payload)
         )
         patch.setattr(Sensor, "wait", lambda *_: "sealed")
+        list_rows_in(folder, patch)
 
     def pack_as_0_5_0(self) -> None:
         """From now on, records name no logger and no revision, and flights leave no mark of their release."""

@@ -1,16 +1,15 @@
-"""The list of the rows that all users have given one mote. It lies beside the site file.
+"""The list of the rows that all users have given one mote. Its daemon keeps it (device/row_list.py).
 
 Each user's own record (taken.py) learns from it which rows another has submitted or replaced. It has no
 fates, since the mote can be asked for those.
 """
 
-import os
-import stat
+from collections import deque
 from contextlib import suppress
-from pathlib import Path
 from typing import NamedTuple
 
-FOLDER = "logger-rows"  # beside the site file
+from frostline.device.sensor import NoReply, NotAccepted, Sensor, Untold
+
 TURN_DIGITS = 16  # hexadecimal
 
 
@@ -25,43 +24,58 @@ class Added(NamedTuple):
 
 
 class SharedRows:
-    """The list beside the `site` file, for the mote of which this user has that `record`."""
+    """The list of the daemon that `client` speaks to. Each request may take `timeout_s`."""
 
-    def __init__(self, site: Path, record: Path) -> None:
-        self.path = site.absolute().with_name(FOLDER) / record.name
-        self._read_bytes = 0
+    def __init__(self, client: Sensor, timeout_s: float) -> None:
+        self.trouble = ""  # why the list, or what was read of it, may lack some rows
+        self._client, self._timeout_s = client, timeout_s
+        self._next_byte = 0
+        self._unsent: deque[Added] = deque()
 
     def news(self) -> list[Added]:
-        """The newest line of each payload, among those that were added since the last call."""
-        data, found = b"", dict[str, Added]()
-        with suppress(OSError), self.path.open("rb") as file:
-            file.seek(self._read_bytes)
-            data = file.read()
-        self._read_bytes += max(data.rfind(b"\n"), 0)  # the last line may be half written
-        for line in data.decode("ascii", "replace").splitlines():
-            with suppress(ValueError):  # it is torn
-                digest, reading, slot, values, turn = line.split()
-                if len(turn) == TURN_DIGITS:
-                    found[digest] = Added(digest, reading, slot, values, int(turn, 16))
+        """The newest line of each payload, among those that were added since the last call.
+
+        Like any question to the mote, it raises if the daemon does not answer.
+        """
+        found, next_byte = dict[str, Added](), self._next_byte
+        self._send()
+        try:
+            while True:
+                lines, after = self._client.listed_rows(next_byte, self._timeout_s)
+                if after == next_byte:
+                    break
+                next_byte = after
+                found.update((one.digest, one) for one in map(_added_in, lines) if one)
+        except Untold as error:
+            self._note_trouble(error)
+        self._next_byte = next_byte
         return list(found.values())
 
     def add(self, one: Added) -> None:
-        """May raise `OSError`."""
-        if not self.path.exists():
-            self._create()
-        with self.path.open("a", encoding="ascii") as file:
-            file.write(f"\n{' '.join(one[:-1])} {one.turn:0{TURN_DIGITS}x}")
+        """If the daemon does not take it, it is sent again with the next request."""
+        self._unsent.append(one)
+        self._send()
 
-    def _create(self) -> None:
-        """Create the list so that whoever may write in the site file's folder may add to it."""
-        folder, like = self.path.parent, self.path.parent.parent.stat()
-        folder.mkdir(exist_ok=True)
-        self.path.touch()
-        for path, mode in (folder, stat.S_IMODE(like.st_mode)), (self.path, like.st_mode & 0o666):
-            if path.is_symlink():
-                continue
-            for owner, group in (-1, like.st_gid), (like.st_uid, -1):  # only root may do the second
-                with suppress(OSError):
-                    os.chown(path, owner, group)
-            with suppress(OSError):
-                path.chmod(mode)
+    def _send(self) -> None:
+        try:
+            while self._unsent:
+                *words, turn = self._unsent[0]
+                self._client.list_row(" ".join(map(str, words)) + f" {turn:0{TURN_DIGITS}x}", self._timeout_s)
+                self._unsent.popleft()
+        except (NotAccepted, NoReply, Untold) as error:
+            self._note_trouble(error)
+
+    def _note_trouble(self, error: Exception) -> None:
+        self.trouble = self.trouble or (
+            f"the daemon's list of submitted rows failed ({error}). If other users submit files for this"
+            " mote, give --again with a file that is to be the last. A daemon of 0.6.0 has no such list"
+        )
+
+
+def _added_in(line: str) -> Added | None:
+    """None if the line is torn."""
+    with suppress(ValueError):
+        digest, reading, slot, values, turn = line.split()
+        if len(turn) == TURN_DIGITS:
+            return Added(digest, reading, slot, values, int(turn, 16))
+    return None

@@ -17,6 +17,7 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
+from frostline.device.sensor import NoReply, NotAccepted
 from frostline.inputs.loggers.shared_rows import TURN_DIGITS, Added, SharedRows
 
 _SAFE = "pending", "sealed", "fetched"
@@ -41,7 +42,7 @@ class Taken:
     """
 
     def __init__(self, path: Path | None = None, shared: SharedRows | None = None) -> None:
-        self.trouble = ""  # why the file may lack some
+        self._trouble = ""  # why the file may lack some
         self._path, self._shared = path, shared
         self._turns: dict[str, int] = {}  # by digest
         self._newest_turn = 0
@@ -64,6 +65,11 @@ class Taken:
                         with suppress(ValueError):
                             self._note_turn(words[0], int(words[5], 16))
         self._learn_from_others()
+
+    @property
+    def trouble(self) -> str:
+        """What to tell the user, if this record or the list of all users' rows may lack some."""
+        return "; ".join(filter(None, [self._trouble, self._shared.trouble if self._shared else ""]))
 
     def _note_turn(self, digest: str, turn: int) -> None:
         self._turns[digest], self._newest_turn = turn, max(turn, self._newest_turn)
@@ -91,20 +97,15 @@ class Taken:
         if not self.slot_of:
             self._note({digest: (reading, "pending")})
             return
-        self._learn_from_others()
+        with suppress(NotAccepted, NoReply):  # the payload must be recorded all the same
+            self._learn_from_others()
         slot, values = self.slot_of(payload)
         turn = max(time.time_ns(), self._newest_turn + 1)  # so a clock that is set back does no harm
         self._last[slot] = values, digest
         self._note_turn(digest, turn)
         self._note({digest: (reading, "pending")}, (slot, values, f"{turn:0{TURN_DIGITS}x}"))
         if self._shared:
-            try:
-                self._shared.add(Added(digest, reading, slot, values, turn))
-            except OSError as error:
-                self.trouble = self.trouble or (
-                    f"cannot write {self._shared.path}: {error.strerror}. If other users submit files for"
-                    " this mote, let all write there, or give --again with a file that is to be the last"
-                )
+            self._shared.add(Added(digest, reading, slot, values, turn))
 
     def claim(self, payloads: Iterable[bytes]) -> None:
         """Note that these payloads are of the file being submitted, so they replace none of its rows."""
@@ -189,7 +190,7 @@ class Taken:
             with self._path.open("a", encoding="ascii") as file:
                 file.writelines("\n" + " ".join([digest, *one, *slot]) for digest, one in news.items())
         except OSError as error:
-            self.trouble = (
+            self._trouble = (
                 f"cannot write {self._path}: {error.strerror}, so a later run will offer these rows again;"
                 " set XDG_STATE_HOME to another folder"
             )
