@@ -10,7 +10,7 @@ from tests.support.sites.camp import ONE, Camp, iso, table
 
 pytestmark = pytest.mark.slow
 
-SOURCE, IN_CAMP = 2, 18
+SOURCE, IN_CAMP = 2, 1  # a camp that is hardly warmer than the ground
 SWAPPED = (
     f'{ONE}logger = "old"\nuntil = {iso(24)}\n'
     f'[[borehole.deployment]]\nmote = 0\ndepths_m = [0, 0.5, 2]\nfrom = {iso(24)}\nlogger = "new"\n'

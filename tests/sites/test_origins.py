@@ -400,3 +400,30 @@ def test_the_serial_number_of_a_file_that_was_refused_does_not_count(camp):
 )
 def test_each_makers_serial_number_is_found(line, serials):
     assert serials_in([line]) == serials
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_rows_that_leap_from_the_ground_just_before_a_late_entered_swap_are_no_good_values(camp, seed):
+    rng = random.Random(seed)
+    first, end, in_camp = rng.randrange(20, 24), rng.choice([24, 32]), rng.choice([-25, 5, 18])
+    old = {hour: rng.choice([-2, -1]) for hour in range(20)}
+    new = {hour: in_camp if hour < 24 else -2 for hour in range(first, end)}
+    camp.site.write_text(ONE)
+    for rows in old, new:
+        camp.submit(0, table("0", rows), "--unit", "C", hour=40)
+    camp.site.write_text(
+        f'{ONE}logger = "old"\nuntil = {iso(24)}\n'
+        f'[[borehole.deployment]]\nmote = 0\ndepths_m = [0, 0.5, 2]\nfrom = {iso(24)}\nlogger = "new"\n'
+    )
+    camp.submit(0, table("0", {40: -2, 41: -2}), "--for", "new", hour=45)
+    camp.fly(81)
+    assert in_camp not in [row[0] for row in camp.series().values()]
+    assert "from its time in camp" in camp.export()
+
+    # The user says that they are the old logger's after all.
+    with camp.site.open("a") as file:
+        file.write('[[borehole.correction]]\nname = "again"\ndiscard = true\nup_to_revision = 1\n')
+    before = {hour: value for hour, value in (old | new).items() if hour < 24}
+    camp.submit(0, table("0", before), "--unit", "C", "--for", "old", "--again", hour=82)
+    camp.fly(83)
+    assert {hour: row[0] for hour, row in camp.series().items() if row[0] is not None} == before

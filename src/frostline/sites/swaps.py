@@ -17,6 +17,7 @@ from frostline.sites.raw import Raw
 from frostline.sites.stations import UNNAMED, Deployment, Station
 
 _JITTER_MAX = LATE - 1  # of an interval
+_LEAP_C = 3  # beyond all that a depth has read, from one row to the next
 
 Rows = NDArray[np.intp]
 
@@ -42,6 +43,8 @@ def may_be_of_the_next_logger(station: Station, raw: Raw, stands: NDArray[np.boo
             ends = [0, *np.flatnonzero(np.diff(raw.times_s[rows]) <= 0) + 1, len(rows)]
             for first, end in pairwise(ends if len(rows) else ()):
                 found[_in_doubt(raw, old, rows[first:end], rows[:first], of_the_new)] = True
+            if station.kind == "borehole":
+                found[_out_of_the_ground(raw, old, rows[raw.deployments[rows] == place], stands)] = True
     return found & (raw.deployments >= 0)
 
 
@@ -62,6 +65,24 @@ def _in_doubt(raw: Raw, old: Deployment, download: Rows, earlier: Rows, of_the_n
     usual_s = np.median(steps_s) if len(steps_s) else 0
     is_uneven = np.abs(steps_s[max(int(is_early.sum()) - 1, 0) :] - usual_s) > _JITTER_MAX * usual_s
     return suspects if len(earlier) or is_uneven.any() else none
+
+
+def _out_of_the_ground(raw: Raw, old: Deployment, rows: Rows, stands: NDArray[np.bool_]) -> Rows:
+    """The last of a logger's `rows` before the swap, if a depth leaps there and stays clear of its past.
+
+    Only rows that went in after the swap can be the new logger's. One that the user has withdrawn and then
+    given again is taken at their word.
+    """
+    rows = rows[np.argsort(raw.times_s[rows], kind="stable")]
+    before, after = raw.values[rows[:-1]], raw.values[rows[:0:-1]]
+    above_c = np.fmin.accumulate(after)[::-1] - np.fmax.accumulate(before)
+    below_c = np.fmin.accumulate(before) - np.fmax.accumulate(after)[::-1]
+    leaps = 1 + np.flatnonzero((np.fmax(above_c, below_c) > _LEAP_C).any(axis=1))
+    leaps = leaps[2 * leaps >= len(rows)]  # or else the first rows are the odd ones
+    last = rows[leaps[0] :] if len(leaps) else rows[:0]
+    is_given_again = np.isin(raw.times_s[last], raw.times_s[~stands])
+    suspects: Rows = last[~(raw.taken_s[last] < old.until_s) & ~is_given_again]
+    return suspects
 
 
 def _lie_between(times_s: NDArray[np.int64], others_s: NDArray[np.int64], every_s: int) -> NDArray[np.bool_]:
