@@ -424,6 +424,7 @@ def test_rows_that_leap_from_the_ground_just_before_a_late_entered_swap_are_no_g
     with camp.site.open("a") as file:
         file.write('[[borehole.correction]]\nname = "again"\ndiscard = true\nup_to_revision = 1\n')
     before = {hour: value for hour, value in (old | new).items() if hour < 24}
-    camp.submit(0, table("0", before), "--unit", "C", "--for", "old", "--again", hour=82)
+    again = table("0", {hour: f"{value:.2f}" for hour, value in before.items()})
+    camp.submit(0, again, "--unit", "C", "--for", "old", "--again", hour=82)
     camp.fly(83)
     assert {hour: row[0] for hour, row in camp.series().items() if row[0] is not None} == before
