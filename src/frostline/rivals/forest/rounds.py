@@ -182,13 +182,13 @@ class ForestRounds(PageRounds):
         """Free RAM until the round is within its limit. Sheets are dropped late, but before a
         whole round is.
         """
-        if self._excess_bytes():
-            self._release_readings(0)
-        if self._excess_bytes():
+        if self._ram.excess_bytes():
+            self._ram.release_readings(0)
+        if self._ram.excess_bytes():
             self._spreading.release_made()
-            while self._excess_bytes() and self._courier.release():
+            while self._ram.excess_bytes() and self._courier.release():
                 pass
-            while self._excess_bytes() > ARRIVING_BYTES_MIN // 2 and self._spreading.release():
+            while self._ram.excess_bytes() > ARRIVING_BYTES_MIN // 2 and self._spreading.release():
                 pass
         super()._make_room()
 
