@@ -31,6 +31,12 @@ _NECK_LINKS = 3  # the fewest that have twice the capacity of their load, with o
 _NECK_DELIVERY = 0.75
 _ONE_WAY_SHARE = 1 / 3  # of the usable links, which lose one direction in `storms`
 _FAINT_DELIVERY = 0.1  # of that direction
+_DEAD_WAY_SHARE = 1 / 4  # of the usable links, of which one direction delivers nothing in `lopsided`
+_SPELL_HOURS = 4  # in `lopsided`: of heavy loss, then of deaf hubs, and then of fair weather
+_SPELL_LOSS = 0.35
+_HUB_SHARE = 0.02  # of the motes: those with the most usable links
+_HUB_LOSS = 0.85
+_LOPSIDED_HOURS = 50
 _LEAK_LOSS = 0.8  # of the frames to or from the motes of a ridge
 _RIDGE_M = 200  # wider than any usable link is long
 
@@ -135,6 +141,7 @@ _OTHERS = {
     "flap-fast": Weather(_flaps(5, 5), None, hours=32),
     "flap-slow": Weather(_flaps(50, 20), None, hours=32),
     "leak": Weather([], None, hours=32),
+    "lopsided": Weather([], None, hours=_LOPSIDED_HOURS),
 }
 OUTLINE = ".geojson"  # ends the name of a season on that outline, which is its path
 GROUPS = {
@@ -142,7 +149,7 @@ GROUPS = {
     "kills": ["kill-owner", "kill-relay"],
     "rates": ["rate-1600", "rate-3200", "twice-1600", "twice-3200"],
     "grounds": ["loss-40", "loss-50", "neck", "uneven"],
-    "seasons": ["storms", "partition", "flap-fast", "flap-slow", "leak"],
+    "seasons": ["storms", "partition", "flap-fast", "flap-slow", "leak", "lopsided"],
     "glaciers": [f"scenarios/{name}{OUTLINE}" for name in ("cirque", "long-tongue", "branching")],
     "month": ["month"],
 }
@@ -176,8 +183,9 @@ def write_season(
         basin: Table = {"motes": site.motes, "outline": str(Path(name).resolve())}
         links: Table = {"shadowing": grade}
     else:
-        east_m = _write_basin(folder, site, grade, seed, name)
+        east_m, ground = _write_basin(folder, site, grade, seed, name)
         faults = {"crew": crew_faults(east_m), "leak": _leak_faults(east_m)}.get(name, faults)
+        faults = _lopsided_faults(ground) if name == "lopsided" else faults
         basin = {"layout": "motes.csv"}
         links = {"neighbours": 10, "loss": weather.loss} if weather.loss else {"links": "links.csv"}
     table: Table = {
@@ -211,15 +219,18 @@ def write_season(
     return path
 
 
-def _write_basin(folder: Path, site: Site, grade: GradeName, seed: int, name: str) -> np.ndarray:
-    """Returns how far east each mote is."""
+def _write_basin(
+    folder: Path, site: Site, grade: GradeName, seed: int, name: str
+) -> tuple[np.ndarray, Links]:
+    """Returns how far east each mote is, and the links."""
     points, links = reference_basin(site.motes, grade, seed, site.length_per_width)
     links = _with_neck(points, links) if name == "neck" else links
-    links = _with_one_way_links(links, np.random.default_rng(seed)) if name == "storms" else links
+    if one_way := {"storms": (_ONE_WAY_SHARE, _FAINT_DELIVERY), "lopsided": (_DEAD_WAY_SHARE, 0)}.get(name):
+        links = _with_one_way_links(links, *one_way, np.random.default_rng(seed))
     write_rows(folder / "motes.csv", "id,x,y", ((mote, *at) for mote, at in enumerate(points.tolist())))
     rows = ((sender, *link) for sender, out in enumerate(links) for link in out)
     write_rows(folder / "links.csv", "src,dst,delivery", rows)
-    return points[:, 0]
+    return points[:, 0], links
 
 
 def _with_neck(points: np.ndarray, links: Links) -> Links:
@@ -241,22 +252,41 @@ def _with_neck(points: np.ndarray, links: Links) -> Links:
     ]
 
 
-def _with_one_way_links(links: Links, rng: np.random.Generator) -> Links:
-    """Some usable links turn faint one way. A random spanning tree is spared, so all motes stay joined."""
+def _usable_pairs(links: Links) -> list[tuple[int, int]]:
     delivery = by_pair(links)
-    usable = [
+    return [
         (one, other)
         for (one, other), share in delivery.items()
         if one < other and min(share, delivery.get((other, one), 0)) >= GOOD_DELIVERY
     ]
-    parts, spare = DisjointSet(range(len(links))), []
+
+
+def _with_one_way_links(links: Links, one_way_share: float, left: float, rng: np.random.Generator) -> Links:
+    """A share of the usable links deliver only what is `left` in one direction.
+
+    A random spanning tree is spared, so all motes stay joined.
+    """
+    usable, parts, spare = _usable_pairs(links), DisjointSet(range(len(links))), []
     for pair in rng.permutation(usable).tolist():
         if not parts.merge(*pair):
             spare.append(tuple(rng.permutation(pair).tolist()))
-    faint = {spare[at] for at in rng.permutation(len(spare))[: int(_ONE_WAY_SHARE * len(usable))]}
+    faint = {spare[at] for at in rng.permutation(len(spare))[: int(one_way_share * len(usable))]}
     return [
-        [(to, _FAINT_DELIVERY if (mote, to) in faint else share) for to, share in out]
+        [(to, left if (mote, to) in faint else share) for to, share in out if left or (mote, to) not in faint]
         for mote, out in enumerate(links)
+    ]
+
+
+def _lopsided_faults(links: Links) -> list[Table]:
+    """Twice a day, all links lose more for some hours, and then the best linked motes are nearly cut off."""
+    degrees = np.bincount(np.ravel(_usable_pairs(links)), minlength=len(links))
+    hubs = sorted(np.argsort(-degrees, kind="stable")[: round(_HUB_SHARE * len(links))].tolist())
+    spells = [
+        _fault("loss", until=START + _SPELL_HOURS, loss=_SPELL_LOSS),
+        _fault("loss", START + _SPELL_HOURS, until=START + 2 * _SPELL_HOURS, loss=_HUB_LOSS, motes=hubs),
+    ]
+    return [
+        one for hours in range(0, _LOPSIDED_HOURS - START, 3 * _SPELL_HOURS) for one in _later(spells, hours)
     ]
 
 

@@ -17,7 +17,7 @@ from frostline.csv_files import rows_of
 from frostline.mote.events import RoundStarted
 from frostline.record.mote_events import read_mote_events
 from frostline.sim.scenario.resolve import load_scenario
-from frostline.sim.scenario.resolved import ResolvedScenario
+from frostline.sim.scenario.resolved import ResolvedScenario, by_pair
 
 pytestmark = pytest.mark.slow
 
@@ -56,6 +56,16 @@ def digest(one: ResolvedScenario) -> str:
 
 def test_a_seed_names_each_weather_for_good(tmp_path: Path) -> None:
     assert {name: digest(season(tmp_path, name)) for name in WEATHERS} == DIGESTS
+
+
+def test_lopsided_has_one_way_links_and_spells_of_loss_and_of_deaf_hubs(tmp_path: Path) -> None:
+    fair, lopsided = season(tmp_path, "fair"), season(tmp_path, "lopsided")
+    before, after = by_pair(fair.basin.links), by_pair(lopsided.basin.links)
+    usable = [pair for pair in before if min(before[pair], before.get(pair[::-1], 0)) >= 0.5]
+    assert len(before) - len(after) == len([pair for pair in usable if pair not in after]) == len(usable) // 8
+    spells = [(fault.at_s / 3600, len(fault.motes), fault.loss) for fault in lopsided.faults]
+    assert spells == [one for at in (3, 15, 27, 39) for one in ((at, 100, 0.35), (at + 4, 2, 0.85))]
+    assert digest(lopsided) == "42b64a60"
 
 
 @pytest.mark.parametrize("weather", ["deaths", "landslide"])
