@@ -78,7 +78,7 @@ def test_a_sender_waits_for_a_receiver_whose_ram_is_full(tmp_path, is_fading, fr
     receiver._mote.radio.layer.expect_calls("helping", AWAKE_S, 0, HOUR_S)
     held, filler, arrived = receiver.held_bytes, [HELD_BYTES_MAX - free_bytes], []
     filler[0] -= held()
-    receiver.held_bytes = lambda: held() + filler[0]
+    receiver._ram._held_bytes = lambda: held() + filler[0]
     receiver._courier._deliver = lambda *one: arrived.append(one[2])
     message, budget = Random(1).randbytes(32 * CAR_BYTES), sender._mote.radio.budget
     sender._mote.timers.after(0, lambda: Transfer(sender._courier, 1, Offer, message).note_waiting(500))
