@@ -12,6 +12,8 @@
 
 **The test.** `test_a_setting_that_the_archive_lacks_is_a_doubt_until_a_merge` and the two after it, in `tests/device/test_lost_evidence.py`.
 
-**What is left.** A mote that dies or is wiped before this archive meets it again cannot report the lacking visit, so its wrong times have no mark. This is open because only that mote and the other archive hold the finding, and the readings are the same bytes as a sound clock's. A merge mends it, unless that archive is lost.
+**A lost witness.** A mote that dies or is wiped cannot report the lacking visit. So while other motes show that the archive lacks a flight, the time after its own last visit to each silent, retired or wiped mote is in doubt. The bounds are that visit and the landing that brought the reading. This marks sound motes too, even those that died long before the lacking flight, until a merge brings it. `test_a_mote_that_was_lost_after_a_visit_which_the_archive_lacks_is_in_doubt_until_a_merge` shows it.
 
-One fix has not been tried. Other motes can show that this archive lacks a flight, and the readings of every mote that it has not met since could then be put in doubt. That would mark sound motes too, and nothing would give the doubt any bounds. It would still miss a flight that met no surviving mote. `tests/known/test_unseen_errors.py` shows the bug.
+The wider rule would doubt every mote that this archive has not met since. It was not built, since a team that flies a quorum would then have two thirds of its readings in doubt, and such a mote still reports the visit when it is next met.
+
+**What is left.** If this archive meets no mote that the lacking flight met, nothing shows that flight. The archive and the readings then have the same bytes as after a sound clock with no such flight, so only a mark on every reading of every dead mote would be true in both. The marks also end if `fly --recover` is given the list of all motes, since the archive then forgets the lacking flight. `tests/known/test_unseen_errors.py` shows the first case.

@@ -198,3 +198,23 @@ def test_a_survey_of_0_6_0_keeps_its_marks_and_verdicts_and_goes_on(tmp_path, mo
     assert [one[0] for one in judged[:12]] == [one[0] for one in truth["judged"][:12]]
     assert times.keys() == field.taken_s.keys() and not field.misdated()
     assert {one[:2] for one in times.keys() - truth["times"] if times[one][1] != "stamped"} == {"4-"}
+
+
+@pytest.mark.parametrize("flags", [(), ("--roll-call",)])
+@pytest.mark.parametrize("is_wiped", [False, True])
+def test_a_mote_that_was_lost_after_a_visit_which_the_archive_lacks_is_in_doubt_until_a_merge(
+    field: LateField, flags, is_wiped
+):
+    field.jump(1, SOURCE)
+    wrong, sound, living = take(field), take(field, 3), take(field, 4)
+    field.wait(HOUR_S)
+    field.fly_as("other", "--trust-clock")
+    field.kill(SOURCE, 3)
+    if is_wiped:
+        field.wipe(SOURCE, 3)
+        field.start(SOURCE, 3)
+    for _ in range(2):
+        field.fly_as("drone", "--trust-clock", *flags)
+        assert datings(field, wrong, sound, living) == ["in doubt", "in doubt", "stamped"]
+    field.merge("other")
+    assert datings(field, wrong, sound, living) == ["in doubt", "stamped", "stamped"]

@@ -18,9 +18,7 @@ SWAPPED = (
 
 
 @known_bug("A96")
-def test_a_wrong_time_is_marked_though_its_mote_died_after_a_visit_that_the_archive_lacks(
-    tmp_path, monkeypatch
-):
+def test_a_wrong_time_is_marked_though_the_flight_that_found_it_left_no_witness(tmp_path, monkeypatch):
     field = LateField(tmp_path, monkeypatch)
     field.fly_as("drone", "--trust-clock")
     shutil.copytree(tmp_path / "drone", tmp_path / "other")
@@ -28,7 +26,7 @@ def test_a_wrong_time_is_marked_though_its_mote_died_after_a_visit_that_the_arch
     field.wait(600)
     wrong = field.offer(SOURCE)
     field.wait(3_600)
-    field.fly_as("other", "--trust-clock")
+    field.fly_as("other", "--trust-clock", route=[SOURCE])
     field.kill(SOURCE)
     field.fly_as("drone", "--trust-clock")
     assert wrong in field.at_home()

@@ -195,8 +195,29 @@ class Queries(Record):
             rows = self.visits_of(mote)  # first, since it may come upon damage
             known, reports = self._errors().get(mote, ClockErrors()), partial(self.health_of, mote)
             errors = with_visits(known, rows, self.dates(), reports, self._clocks_lost_before())
-            self._errors_with_visits()[mote] = errors
+            errors = self._errors_with_visits()[mote] = self._with_lost_witness(mote, errors)
         return errors
+
+    def _with_lost_witness(self, mote: int, errors: ClockErrors) -> ClockErrors:
+        """A mote that has died or been wiped cannot tell what a flight that the archive lacks has found.
+
+        So the time after this archive's last visit to it is in doubt, until a merge brings that flight.
+        """
+        state = self._rosters()
+        staleness, clocks = state.staleness, state.clocks
+        if not any(staleness.missed_visits):
+            return errors
+        met_s = state.devices.replaced_s.get(mote, 0)
+        if mote in state.devices.reflashed and staleness.may_have_missed_visits_after(met_s, clocks):
+            errors = errors._replace(jumps=sorted([*errors.jumps, (met_s, met_s, 0)], key=lambda one: one[1]))
+        is_gone = mote in self._silent_motes() and mote not in (staleness.upholders or ())
+        if is_gone and staleness.may_have_missed_visits_after(clocks.set_s.get(mote, 0), clocks):
+            errors = errors._replace(unset_lead_s=errors.unset_lead_s or 0)
+        return errors
+
+    @remembered()
+    def _silent_motes(self) -> set[int]:
+        return {row.mote for row in self._listed_motes() if row.state in ("silent", "retired")}
 
     @remembered()
     def _errors_with_visits(self) -> dict[int, ClockErrors]:

@@ -106,6 +106,10 @@ class Staleness(Struct):
         ]
         return bool(self.missed_sorties or self.missed_visits_s or not are_own or not all(are_own))
 
+    def may_have_missed_visits_after(self, at_s: float, clocks: Clocks) -> bool:
+        """Whether a flight that the archive surely lacks may have flown after this time."""
+        return (self.has_missed_a_flight or at_s <= self.upheld_s) and self.surely_lacks_a_flight(clocks)
+
     # Whose visit it was
 
     def knows_unnamed(self, clocks: Clocks, mote: int, visited_s: int, within_s: int) -> bool:
