@@ -14,6 +14,7 @@ from benchmarks.weathers.trials import Result, Trial, radio_flags
 RECOVERED_TIMES = 1.5  # what an hour may cost after the trouble, against fair weather
 _RECOVERY_HOURS = 3  # from the clearing of the backlog
 _FEWEST_HOURS = 2  # one hour alone has one round or two, and so says little
+_FULL_BATCHES = 8  # of a page at k = 800
 _VERDICTS = "promise 7", "other promises"
 _SEALS = "in 90 min", "yield", "minutes for 99%", "sealed an hour"
 _COSTS = "most frames", "mean, mJ", "busiest 1%, mJ", "with the processor", "cost afterwards"
@@ -69,6 +70,12 @@ def _weathers(results: dict[Trial, Result]) -> Iterator[str]:
                 yield _row(", ".join([Path(name).stem, *notes]), grade, *cells)
     runs = [result for trial, result in results.items() if trial.name in WEATHERS]
     yield f"\nPromise 7 was kept in {sum(map(_is_in_time, runs))} of {len(runs)} weathers.\n" if runs else ""
+    if pages := [page for run in runs if run.trial.grade == "harsh" for page in run.pages]:
+        full = [has_failed for batches, has_failed in pages if batches >= _FULL_BATCHES]
+        yield (
+            f"On harsh ground, {sum(has_failed for _, has_failed in pages)} of {len(pages)} pages failed for"
+            f" too few votes, and {sum(full)} of the {len(full)} that had {_FULL_BATCHES} batches or more.\n"
+        )
     for trial, result in results.items():
         if trial.name == "partition" and result.backlog:
             took = "never sealed" if result.backlog_hours is None else f"took {result.backlog_hours:g} hours"

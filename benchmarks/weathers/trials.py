@@ -18,8 +18,10 @@ from msgspec import Struct
 
 from benchmarks.weathers.seasons import START, Site, weather_of, write_season
 from frostline.csv_files import rows_of
+from frostline.mote.events import Obstacle, RoundDecided
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.record.figures import figures_of
+from frostline.record.mote_events import read_mote_events
 from frostline.sim.scenario.resolved import GradeName
 
 _IN_TIME_HOURS = 1.5
@@ -69,6 +71,7 @@ class Result(Struct):
     in_time: float = 0  # the share that sealed in 90 minutes, of all offered until 90 minutes before the end
     p99_minutes: float | None = None  # of those of them that a survivor accepted; None if 99% never sealed
     came_home: float | None = None  # the yield
+    pages: list[tuple[int, bool]] = []  # that most motes joined: its batches, and if too few votes came
     sealed_hourly: float = 0
     peak_frames: int = 0
     mean_mj: float = 0
@@ -126,6 +129,7 @@ def _play_weather(trial: Trial, folder: Path, python: str) -> Result:
     order |= {"counts": weather.counts_bytecodes, "decodes": trial.decodes}
     result = Result(trial, **_ask_player(python, json.dumps(order)))
     measure_seals(result, folder / "run", trial.hours or weather.hours)
+    result.pages = pages_of(folder / "run", trial.site.motes)
     measure_cost(result, folder / "run", trial.hours or weather.hours)
     return result
 
@@ -156,6 +160,15 @@ def measure_seals(result: Result, run: Path, hours: int) -> None:
 
 def _p99(hours: list[float]) -> float:
     return sorted(hours)[ceil(0.99 * len(hours)) - 1] if hours else inf
+
+
+def pages_of(run: Path, motes: int) -> list[tuple[int, bool]]:
+    """Of the rounds that over five sixths of the motes joined."""
+    return [
+        (event.batches, event.obstacle == Obstacle.TOO_FEW_VOTES and not event.sealed)
+        for _, _, event in read_mote_events(run)
+        if isinstance(event, RoundDecided) and event.batches and 6 * event.members > 5 * motes
+    ]
 
 
 def measure_cost(result: Result, run: Path, hours: int) -> None:
