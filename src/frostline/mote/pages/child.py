@@ -82,6 +82,7 @@ class Child:
         self.more_is_coming = False  # to its parent, and so perhaps more of the pieces that it wants
         self._knows_outcome = False
         self._transfer: Transfer | None = None
+        self._referral: Transfer | None = None  # once it has been told to look for another parent
         self._await()
 
     def motes(self) -> int:
@@ -131,6 +132,26 @@ class Child:
         If it were left behind, it would need a broadcast of its own.
         """
         self._stalls_s = now_s + _STALLED_S + _CROWD_TRIES * SHARER_MS * children // 1_000
+
+    def lacks_some_of(self, page: Page) -> bool:
+        if self.takes_batches:
+            return self.batches_had() < page.terms.batches
+        return bool(self.wants)
+
+    def waiting_frames(self) -> int:
+        """The fragments of the message that is on its way to the child, if there is one."""
+        return self._transfer.count if self._transfer else 0
+
+    def refer(self, terms: Terms, echo: int, due_in_s: int) -> None:
+        """Tell the child, once, that this mote lacks the frames to serve it (holders.py).
+
+        That is an offer numbered 0. The child is still served if frames come back before it has left.
+        """
+        if not self._referral:
+            offer = self._next_offer(terms, echo, due_in_s)
+            offer.number, offer.omits_census = 0, int(bool(terms.census.counts))
+            self._referral = Transfer(self._courier, self.id, Offer, offer.pack())
+            self._await()
 
     def batches_had(self) -> int:
         return self.batches - bool(self._transfer)
@@ -230,6 +251,8 @@ class Child:
         self.is_ready, self._awaited_until_s = self.reports > 1, 0
         if self._has_more or self._overtaken:
             self._await()
+        if not (report.sums or self.motes()):  # it has come from another parent, which had its counts
+            self.sums[MOTES] = sum([len(ids_in(chunk, one)) for _, chunk, one in parse_parts(report.parts)])
         for marks, chunk, places in [] if self.batches else parse_parts(report.parts):
             if not marks & HOLDS:
                 self.wants += ids_in(chunk, places)[: WANTS_MAX - len(self.wants)]
@@ -399,6 +422,8 @@ class Child:
         self._on_sent()
 
     def stop(self) -> None:
+        if self._referral:
+            self._referral.stop()
         if self._transfer:
             self._transfer.stop()
             self._transfer = None
