@@ -78,3 +78,35 @@ At k = 800 a stalled hop still ends the reports and the outcome.
 **What stands in the way.** A round still takes 10 to 12 times the limit. The tree is over 50 hops deep where 34 to 37 would do, and a hop takes 1 or 2 s where a sample comes every half second.
 Both are the price of sparing frames: the flood pauses so that the tree goes round tired relays. And it is frames that set the rate, not time. [The forks near the leader run out of them](filling-the-round.md#what-binds) while the mean mote spends a quarter of its budget.
 [A round with many trees](forest.md) spreads that load, and sealed a third more in its best hours, but [does not hold such a rate](rate-and-energy.md#the-forest-does-not-hold-5000).
+
+## Calm weather, snow and a backlog, before the work on coordination
+These runs are of commit cee0b594, whose round is that of release 0.6.0 but for its fixes of urgent rounds. Each has 3,000 motes at k = 800 on basin 3201, on which nothing was tuned.
+
+    python -m benchmarks.turn_times --hours 5 --seed 3201
+    python -m benchmarks.turn_times --season snow --grade harsh --from-hour 3 --hours 9 --seed 3201
+    python -m benchmarks.turn_times --season partition --from-hour 5 --hours 9 --seed 3201
+
+The last run times the four hours after a third of the motes, which had been cut off for two, were joined again.
+A round's limit is counted as above, from the fewest hops that reach every mote: four crossings at 0.26 s a hop. A backlog's limit is about 0.7 hours. That is some 2,000 waiting readings, at the 3,700 an hour that the same mesh carries as a busy survey, less the 800 fresh ones.
+
+| | calm, rough ground | snow, harsh ground | a backlog, rough ground |
+| --- | --: | --: | --: |
+| rounds timed | 8 | 16 | 14 |
+| seconds until 90% have voted, and the limit | 446, 36 | 740, 27 | 402, 36 |
+| the tree's depth, and the fewest hops that would do | 54, 35 | 50, 26 | 51, 35 |
+| minutes to seal a fresh reading: typical, slowest 1% | 23, 39 | 29, 73 | 20, 76 |
+| pages that failed for too few votes | 0 of 10 | 1 of 17 | 2 of 14 |
+| joined the tree: half, 90%, the last | 60, 94, 114 | 130, 193, 291 | 54, 86, 110 |
+| reported | 85, 131, 259 | 176, 258, 493 | 80, 120, 220 |
+| stored its share | 376, 425, 516 | 636, 696, 930 | 332, 382, 482 |
+| voted | 391, 446, 624 | 659, 740, 1,005 | 342, 402, 509 |
+| heard the outcome | 642, 738, 892 | 987, 1,017, 1,157 | 596, 708, 866 |
+| the slowest hop of the reports, the page and the outcome | 38, 48, 135 | 120, 198, 66 | 46, 68, 94 |
+| sending, listening, computing, on flash | 0.024%, 0.056%, 0.021%, 0.003% | 0.042%, 0.062%, 0.017%, 0.002% | 0.027%, 0.070%, 0.021%, 0.004% |
+| waiting for the page, the flood, the other votes, all else | 61%, 15%, 13%, 11% | 58%, 19%, 13%, 10% | 64%, 13%, 13%, 10% |
+| frames in a mote's hour: mean, 99th percentile, most | 85, 469, 914 | 146, 658, 1,404 | 142, 668, 1,413 |
+
+A round is followed for only 20 minutes, so snow's last figures are lower bounds.
+
+**Why the last were last.** The last report mostly waited for a child's report, and the last share for a neighbour to wake and take a message. In at most one in fourteen of those hops was the sender short of frames. The page closes only with the last report, which comes about twice as late as 90% of them.
+After the partition the mesh sealed 12 pages in four hours, and the mean mote spent a tenth of its budget. So the backlog was held back by the pace of the rounds, and not by the radio.
