@@ -21,7 +21,7 @@ NONCE_BYTES: Final = 5  # so that a match by chance among a mote's waves is rare
 TAG_BYTES: Final = 4  # with a nonce, so that no recorded offer of ten years fits another page
 CERTAIN: Final = 127  # as a chance
 TWINS_MAX: Final = 3  # that a message names. Most doubled ids are of motes that have just rebooted
-_ANNEX_SHIFT: Final = 12  # the flags from this bit on tell of an annex
+_ANNEX_SHIFT: Final = 14  # the flags from this bit on tell of an annex
 _LATE_IN_WAVE_BYTES: Final = 8  # a longer outcome of a list is left out of waves, which must stay short
 
 
@@ -92,6 +92,7 @@ class Forecast:
         self.is_sparse = 0  # many good links are out, so a flood should take more
         self.is_overloaded = 0  # more wait than can seal in time, so the newest go first
         self.is_foggy = is_foggy  # all links lose most calls, so another is no better
+        self.is_hazy = 0  # all links lose many calls, but a few more tries get through
         self.is_asked = 0  # as a wave has it: a source has started this turn before it was due
         self.is_quiet = 0  # as a wave has it: the turn may take its time, and so saves energy
         self.is_strained = 0  # relays are short of frames, so sources should seldom do that
@@ -105,7 +106,7 @@ class Forecast:
 
     def pack(self) -> bytes:
         flags = self.can_seal | self.is_fading << 1 | self.is_foggy << 2 | self.is_overloaded << 3
-        flags |= self.is_sparse << 4 | self.is_early << 5 | self.is_sudden << 6
+        flags |= self.is_sparse << 4 | self.is_early << 5 | self.is_sudden << 6 | self.is_hazy << 13
         flags |= self.is_asked << 7 | self.is_strained << 8 | bool(self.period_s) << 9 | self.is_quiet << 10
         flags |= bool(self.room) << 11 | self.annex << _ANNEX_SHIFT
         fields = [flags, self.reach, self.fresh, self.old, self.load, self.wear, self.whole]
@@ -124,6 +125,7 @@ def _forecast_in(reader: _Reader) -> Forecast:
     forecast.is_early, forecast.is_sudden = flags >> 5 & 1, flags >> 6 & 1
     forecast.is_asked, forecast.is_strained = flags >> 7 & 1, flags >> 8 & 1
     forecast.is_quiet = flags >> 10 & 1
+    forecast.is_hazy = flags >> 13 & 1
     forecast.period_s = sum(reader.integers(flags >> 9 & 1))
     forecast.whole, forecast.annex = whole, flags >> _ANNEX_SHIFT
     if flags >> 11 & 1:

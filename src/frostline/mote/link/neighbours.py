@@ -32,6 +32,7 @@ _USABLE = 0.42
 _PROMISED = 0.5  # of all frames
 _PROMISED_PERCENT = 100 * _PROMISED
 _ASLEEP_SHARE = 0.8
+_HAZY_PRR = 0.6  # of a typical link, while the mesh finds that all links lose many calls
 _GREY_HOPS = 900
 _CALLED_MIN = 2  # neighbours, however poor their links
 _WARY = 0.5  # standard errors, taken off an estimate in choosing a neighbour
@@ -59,6 +60,7 @@ class NeighbourTable:
         self.capacity = NEIGHBOURS_MAX
         self.table: dict[int, LinkEstimator] = dict_in_order()
         self.typical_prr = _TYPICAL_MAX
+        self.clarity = 1.0  # the share of their ratings that all links deliver in this weather
         self._mote = mote
         self._former_prr = 0.0  # of its better links, while most of those have fallen
         self._recovery = 0.0  # the log of the odds that a spell of heavy loss has ended
@@ -188,6 +190,10 @@ class NeighbourTable:
         once = stably_sorted(self.table.values(), lambda link: -link.best)[:_LINKS_FOR_A_TREND]
         has_fallen = 2 * sum(link.has_fallen for link in once) > len(once)
         self._former_prr = min(once[-1].best, _TYPICAL_MAX) if has_fallen else 0.0
+
+    def note_haze(self, is_hazy: bool) -> None:
+        """Take the mesh's word on whether all links now lose many calls. Poor ratings say as much already."""
+        self.clarity = min(_HAZY_PRR / self.typical_prr, 1.0) if is_hazy else 1.0
 
     def is_usable(self, mote: int) -> bool:
         return self[mote].prr_min >= _USABLE * self.typical_prr

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Final
 
 from frostline.coding.primitives import Random
 from frostline.formats.waves import Forecast
-from frostline.mote.pages.weather import is_fading, is_foggy, is_lossy_ground, is_sparse
+from frostline.mote.pages.weather import is_fading, is_foggy, is_hazy, is_lossy_ground, is_sparse
 
 if TYPE_CHECKING:
     from frostline.mote.link.transceiver import Transceiver
@@ -45,7 +45,7 @@ class Ways:
 
     def take_forecast(self, forecast: Forecast) -> None:
         self.is_fading, self.is_foggy = bool(forecast.is_fading or forecast.is_foggy), bool(forecast.is_foggy)
-
+        self._radio.neighbours.note_haze(bool(forecast.is_hazy))
         self.is_sparse, self.slowness = bool(forecast.is_sparse), _FADING_SLOWNESS if self.is_fading else 1
 
     def take_sums(self, sums: list[int]) -> None:
@@ -55,6 +55,8 @@ class Ways:
         that it does not stop listening for them.
         """
         was_sparse = self.is_sparse
+        if is_hazy(sums, was_sparse):
+            self._radio.neighbours.note_haze(True)
         self.is_sparse, self.is_foggy = is_sparse(sums, was_sparse), is_foggy(sums, was_sparse)
         self.is_fading |= self.is_foggy or is_fading(sums, was_sparse)
 

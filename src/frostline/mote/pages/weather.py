@@ -1,7 +1,7 @@
 """Judges the radio weather from a subtree's counts of calls and failures, which are called its *sums*.
 
 The leader passes its judgement on to the next round. Many links may be out (*sparse*), links may come and go
-(*fading*), or all may be lossy (*foggy*).
+(*fading*), or all may be lossy: so much that the round must slow down (*foggy*), or less (*hazy*).
 """
 
 from typing import TYPE_CHECKING, Final
@@ -19,16 +19,29 @@ _POOR_TRIES: Final = 155  # in hundredths. They are 130 to 140 in fair weather a
 # A fog may come after most motes have counted their tries. Fewer then do, if so many calls go unheard.
 _FOGGY_TRIES: Final = 148
 _FOGGY_SHARE: Final = 6
+_HAZY_TRIES: Final = 146  # they are 152 to 160 where a third of all frames are lost
+_HAZY_TRIES_MAX: Final = 165
+_HAZY_SHARE: Final = 8  # of calls, at most, that go unheard until motes allow for such loss
 _LOSSY_PRR: Final = 0.65  # of a typical link, below which each call takes several tries
 
 
 def is_lossy_ground(radio: "Transceiver") -> bool:
-    """Whether this mote's links lose many frames in any weather, so that every round is slow."""
-    return radio.layer.acknowledges and radio.neighbours.typical_prr < _LOSSY_PRR
+    """Whether this mote's links all lose many frames, for good or in a haze, so that rounds are slow."""
+    links = radio.neighbours
+    return radio.layer.acknowledges and links.typical_prr * links.clarity < _LOSSY_PRR
 
 
 def has_poor_links(sums: list[int]) -> bool:
     return sums[TRIES] > _POOR_TRIES * sums[MOTES]
+
+
+def is_hazy(sums: list[int], was_sparse: int) -> bool:
+    """Whether all links lose many calls, though a few more tries get through.
+
+    No link's own estimate shows that. It counts the frames of bursts, and a burst goes only just after a call
+    has found the link in a good moment.
+    """
+    return sums[TRIES] > _HAZY_TRIES * sums[MOTES] and not is_sparse(sums, was_sparse)
 
 
 def is_sparse(sums: list[int], was_sparse: int) -> bool:
@@ -36,6 +49,9 @@ def is_sparse(sums: list[int], was_sparse: int) -> bool:
 
     If the round counted no calls, it goes by the number of detours, and by the last round (`was_sparse`).
     """
+    is_lossy = _HAZY_TRIES * sums[MOTES] < sums[TRIES] <= _HAZY_TRIES_MAX * sums[MOTES]
+    if is_lossy and _HAZY_SHARE * sums[UNHEARD] <= sums[CALLS]:  # so loss alone explains those
+        return False
     if not sums[CALLS]:
         return bool(was_sparse) or _SPARSE_SHARE * (sums[DETOURED] - 1) > sums[MOTES]
     share = _LASTING_SHARE if was_sparse and has_poor_links(sums) else _SPARSE_SHARE

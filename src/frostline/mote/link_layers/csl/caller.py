@@ -270,7 +270,7 @@ class Caller:
         """
         if peer.failures:
             return 1
-        share = peer.channels.share_on(channel)
+        share = peer.channels.share_on(channel) * self.station.links.clarity
         repeats = round(_GOOD_ROUND_TRIP / (self.station.links[peer.mote].prr_round_trip * share * share))
         return min(max(repeats, 1), _REPEATS_MAX)
 
