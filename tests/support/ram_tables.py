@@ -67,7 +67,8 @@ _COUNTED_ELSEWHERE = {
         f"{_WITHIN} Marks.having",
         "Marks._unsent",
         "Tally._members",
-        "Courier._arriving",
+        "Arrivals.messages",
+        "Arrival.cars",
         "Courier._undelivered",
     ),
     *("State.roster_parts", "NeighbourTable.table", "Telemetry.events", "Telemetry.counters"),
@@ -225,7 +226,7 @@ def held_by_waves(mote: Mote) -> int:
         held += one.cargo + one._lifted + [bytes(2 * len(child.wants)) for child in one._children]
         held += [key for child in one._children for key in child.kept]
         held += [*page.batches, *page._early.values(), *page._pieces.values()] if page else []
-    held += [car for _, _, cars in carrier._arriving for car in cars.values()]
+    held += [car for one in carrier.arrivals.messages for car in one.cars.values()]
     held += [message for _, _, message in carrier._undelivered]
     held += [one.data for one in carrier.transfers if one.count]
     return max(mote.rounds.held_bytes(), sum({id(one): len(one) for one in held}.values()))

@@ -28,7 +28,10 @@ class Fragment:
 
 
 class Missing:
-    """The kind of hop that answers a message, with its digest and a bit for each fragment yet to come."""
+    """The kind of hop that answers a message, with its digest and a bit for each fragment yet to come.
+
+    The bit `NO_ROOM` may follow those.
+    """
 
 
 KINDS: Final[tuple[type, ...]] = Scout, Wave, Report, Offer, Outcome, Links, Fragment, Missing, Seek
@@ -44,6 +47,7 @@ SHORT_BYTES_MAX: Final = 83  # of a message that fits a call of `csl` there
 HEAD_BYTES_MAX: Final = SHORT_BYTES_MAX - DIGEST_BYTES - 1
 FRAGMENTS_MAX: Final = 48  # a whole batch and its offer, in one train
 MISSING_BYTES: Final = FRAGMENTS_MAX // 8
+NO_ROOM: Final = 1 << FRAGMENTS_MAX  # in an answer: the receiver has no RAM for the missing fragments
 _WAY_MAX: Final = 4
 SHARERS_MAX: Final = _WAY_MAX - 1
 CHILDREN: Final = 0xFFFF  # all that await an offer from the sender

@@ -96,7 +96,9 @@ def test_stray_fragments_are_given_up_before_a_wave_is():
     (branch,) = rounds._branches
     branch._wants_piece, branch.page.held_bytes = True, 34_000
     for sender in 2, 4:
-        rounds._courier._take_cars(sender, b"t", [bytes([64 + one]) + b"t" + bytes(114) for one in range(35)])
+        rounds._courier.arrivals.add(
+            sender, b"t", [bytes([64 + one]) + b"t" + bytes(114) for one in range(35)]
+        )
     assert rounds.held_bytes() > HELD_BYTES_MAX
     rounds._make_room()
     assert rounds._branches == [branch] and rounds.held_bytes() < HELD_BYTES_MAX

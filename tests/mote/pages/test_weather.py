@@ -1,20 +1,14 @@
 """How motes judge the weather, and which readings go first once it has made some late."""
 
-from random import Random
-
 import pytest
 
 from frostline.formats.cargo import reading_in
-from frostline.formats.hops import CAR_BYTES
 from frostline.formats.limits import HOUR_S
 from frostline.formats.reading import reading_id
-from frostline.formats.waves import CALLS, DETOURED, MOTES, SUMS, TRIES, UNHEARD, Offer
-from frostline.mote.pages.context import HELD_BYTES_MAX
-from frostline.mote.pages.courier import AWAKE_S, Transfer
+from frostline.formats.waves import CALLS, DETOURED, MOTES, SUMS, TRIES, UNHEARD
 from frostline.mote.pages.weather import is_fading, is_foggy, is_sparse
-from tests.support.known import known_bug, promised
 from tests.support.mote_host import MoteHost
-from tests.support.scripted_round import FORECAST, changed, joined, report_of
+from tests.support.scripted_round import joined, report_of
 from tests.support.small_mesh import small_mesh
 from tests.support.stages import branch_of
 
@@ -62,34 +56,6 @@ def test_a_reading_that_can_still_seal_within_three_hours_goes_before_the_backlo
     readings.append(host.offer())
     sent = [reading_id(reading_in(one)) for one in report_of(joined(host, turn=100)).cargo]
     assert sent == [readings[at] for at in (4, 3, 2, 0, 1)]
-
-
-@pytest.mark.slow
-@pytest.mark.parametrize(
-    ("is_fading", "free_bytes"), [(1, 0), (1, 3_000), pytest.param(0, 3_000, marks=known_bug("S80"))]
-)
-def test_a_sender_waits_for_a_receiver_whose_ram_is_full(tmp_path, is_fading, free_bytes):
-    """Such a receiver hears a part of each train and drops it, and its answers ask for more."""
-    radio = {"neighbours": 5, "loss": 0.0, "model": "cc2420"}
-    run = small_mesh(tmp_path, motes=6, k=6, quorum=4, holders=3, radio=radio)
-    run.run_until(0.2)
-    sender, receiver = run.mesh.cores[0].rounds, run.mesh.cores[1].rounds
-    sender._courier.ways.take_forecast(changed(FORECAST.copy(), is_fading=is_fading))
-    receiver._mote.radio.layer.expect_calls("helping", AWAKE_S, 0, HOUR_S)
-    held, filler, arrived = receiver.held_bytes, [HELD_BYTES_MAX - free_bytes], []
-    filler[0] -= held()
-    receiver._ram._held_bytes = lambda: held() + filler[0]
-    receiver._courier._deliver = lambda *one: arrived.append(one[2])
-    message, budget = Random(1).randbytes(32 * CAR_BYTES), sender._mote.radio.budget
-    sender._mote.timers.after(0, lambda: Transfer(sender._courier, 1, Offer, message).note_waiting(500))
-    before = budget.spent()
-    run.run_until(0.3)
-    assert message not in arrived and budget.spent() - before > 32
-    with promised():
-        assert budget.spent() - before < 450
-    filler[0] = 0
-    run.run_until(0.36)
-    assert message in arrived
 
 
 @pytest.mark.long

@@ -39,8 +39,8 @@ class LinkLayer:
         self.outbox: list[bytes] = []
         self.order: Order | None = None  # for a radio that sleeps; the host takes it
         self.air_bytes = 0.0  # the mote's own estimate of its energy, as so many bytes sent or heard
-        # It finds RAM for up to so many frames of a train, and says how many. A round's pages share that.
-        self.train_room: Callable[[int], int] = lambda frames: frames
+        # It finds RAM for a neighbour's train of so many frames, and says how many to take.
+        self.train_room: Callable[[int, int], int] = lambda _, frames: frames
         self.ack_note = 0  # three bytes for whoever calls, where it `acknowledges`
         self.train: list[bytes] = []  # that came with the frame which is being delivered
         self._budget = context.budget

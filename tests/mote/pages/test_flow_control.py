@@ -1,0 +1,104 @@
+"""A sender sends only what its receiver has room for, and a receiver makes that room first (S80)."""
+
+from random import Random
+
+import pytest
+
+from frostline.formats.cargo import CARGO_BYTES, weight_of
+from frostline.formats.hops import CAR_BYTES, FIRST_CAR, NO_ROOM
+from frostline.formats.limits import HOUR_S
+from frostline.formats.waves import Offer
+from frostline.mote.pages.context import HELD_BYTES_MAX
+from frostline.mote.pages.courier import AWAKE_S, Transfer
+from tests.support.scripted_round import FORECAST, PARENT, changed, joined, serve
+from tests.support.small_mesh import small_mesh
+from tests.support.stages import branch_of
+
+FRAGMENTS = 32
+
+
+class Link:
+    """Mote 0 sends a long message to mote 1, of whose RAM only `free_bytes` are free."""
+
+    def __init__(self, folder, free_bytes, is_fading=0, loss=0.0, seed=1):
+        radio = {"neighbours": 5, "loss": loss, "model": "cc2420"}
+        self.run = run = small_mesh(folder, motes=6, k=6, quorum=4, holders=3, radio=radio, seed=seed)
+        run.run_until(0.2)
+        self.sender, self.receiver = sender, receiver = run.mesh.cores[0].rounds, run.mesh.cores[1].rounds
+        sender._courier.ways.take_forecast(changed(FORECAST.copy(), is_fading=is_fading))
+        receiver._mote.radio.layer.expect_calls("helping", AWAKE_S, 0, HOUR_S)
+        self.filler, self.arrived = HELD_BYTES_MAX - free_bytes - receiver.held_bytes(), []
+        receiver._ram._held_bytes = lambda: receiver.held_bytes() + self.filler
+        receiver._courier._deliver = lambda *one: self.arrived.append(one[2])
+        self.message = message = Random(1).randbytes(FRAGMENTS * CAR_BYTES)
+        sender._mote.timers.after(0, lambda: Transfer(sender._courier, 1, Offer, message).note_waiting(500))
+        self._before = sender._mote.radio.budget.spent()
+
+    def spent(self):
+        return self.sender._mote.radio.budget.spent() - self._before
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("is_fading", "free_bytes"), [(1, 0), (1, 3_000), (0, 0), (0, 3_000)])
+def test_a_sender_waits_for_a_receiver_whose_ram_is_full(tmp_path, is_fading, free_bytes):
+    """Only its first train is in vain."""
+    link = Link(tmp_path, free_bytes, is_fading)
+    link.run.run_until(0.3)
+    assert link.message not in link.arrived and FRAGMENTS < link.spent() < 3 * FRAGMENTS
+    link.filler = 0
+    link.run.run_until(0.36)
+    assert link.message in link.arrived
+
+
+@pytest.mark.slow
+def test_a_receiver_that_drops_what_it_took_and_never_says_so_does_not_drain_its_sender(tmp_path):
+    """So does a mote of 0.6.0: it takes what fits, drops that, and asks for the rest."""
+    link = Link(tmp_path, 3_000)
+    courier = link.receiver._courier
+    courier.radio.layer.train_room = lambda _, frames: min(frames, 25)
+    courier.admit = lambda _: True
+    link.receiver._make_room = lambda: courier.arrivals.messages.clear()
+    link.run.run_until(0.3)
+    assert link.message not in link.arrived and FRAGMENTS < link.spent() < 450
+
+
+def with_an_earlier_page(page_bytes, is_moving):
+    """A mote that holds a page of one round, and has joined the next."""
+    host = joined()
+    serve(host)
+    earlier = branch_of(host.mote)
+    joined(host, nonce=8)
+    earlier.page.held_bytes, earlier._wants_piece, earlier.is_busy = page_bytes, True, is_moving
+    return host.mote.rounds, earlier, branch_of(host.mote)
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_a_train_is_taken_whole_or_not_at_all_and_the_least_valuable_makes_way(seed):
+    rng = Random(seed)
+    is_moving, frames, page_bytes = seed % 2, rng.randrange(11, 40), rng.randrange(34_000, 38_000)
+    rounds, earlier, later = with_an_earlier_page(page_bytes, is_moving)
+    without_readings = rounds.held_bytes() - weight_of(later.cargo)
+    later.cargo = cargo = sorted(rng.randbytes(CARGO_BYTES) for _ in range((38_600 - page_bytes) // 100))
+    needed = 116 * frames + 1_200
+    fits, could_fit = (held + needed <= HELD_BYTES_MAX for held in (rounds.held_bytes(), without_readings))
+
+    taken = rounds._mote.radio.layer.train_room(PARENT, frames)
+
+    assert taken == (frames if could_fit or not is_moving else 0)
+    assert not taken or rounds.held_bytes() + needed <= HELD_BYTES_MAX
+    assert (earlier in rounds._branches) == (fits or is_moving)
+    assert (later.cargo == cargo) == (fits or not is_moving or not taken)
+
+
+def test_room_is_kept_for_the_rest_of_a_message_until_its_sender_falls_silent():
+    host = joined()
+    rounds, layer = host.mote.rounds, host.mote.radio.layer
+    rounds._ram._held_bytes = lambda: rounds.held_bytes() + HELD_BYTES_MAX - 6_000
+    layer.train = [bytes([FIRST_CAR + at]) + b"t" + bytes(CAR_BYTES) for at in range(15)]
+    assert rounds._courier._assemble(2, 35, b"digt" + b"t", True) == (b"", 2**35 - 2**15)
+    rounds._make_room()
+    assert (layer.train_room(3, 20), layer.train_room(2, 20)) == (0, 20)
+    layer.train = []
+    assert rounds._courier._assemble(3, 20, b"digt" + b"u", True) == (b"", NO_ROOM | 2**20 - 1)
+    host.wait(60)
+    assert layer.train_room(3, 20) == 20
