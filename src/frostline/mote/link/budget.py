@@ -3,6 +3,9 @@
 Frames are *reserved* on flash before they go, a few at a time, so no crash can forget one that was sent. The
 budget counts as spent while the flash takes no writes, and on a duplicate board.
 
+A frame counts for a few minutes more than an hour, since the clock may have jumped forward unnoticed. A radio
+that sleeps notices such jumps, and those minutes are left out for as long as it has noticed none.
+
 - *Bulk* frames carry readings or shares. They may not take the last of the budget.
 - *Unproven* frames answer the drone's call, its *probe* for motes in reach, or its request to open a visit.
   Any of those may be a recording (mote/visit.py). So answers to calls and to known recordings go only at a
@@ -10,7 +13,7 @@ budget counts as spent while the flash takes no writes, and on a duplicate board
   never heard before.
 """
 
-from math import ceil
+from math import ceil, inf
 from typing import TYPE_CHECKING
 
 from frostline.formats.limits import FRAMES_PER_HOUR
@@ -23,6 +26,7 @@ if TYPE_CHECKING:
 
 _SLOT_S = 60
 _SLOTS = 65  # an hour, a part slot, and a clock jump too small to notice
+_STEADY_SLOTS = 62  # likewise, where the radio notices any jump of more than a few seconds
 _BUDGET = FRAMES_PER_HOUR - 20  # for the mesh, so that the drone can always open a visit
 _CONTROL_RESERVE = 80  # lets a round that ran out of frames still count its votes and end
 BULK_BUDGET = _BUDGET - _CONTROL_RESERVE
@@ -66,6 +70,8 @@ class TxBudget:
         self._reserved = 0  # `_sent` may reach this before flash must be told
         self._slots: list[list[int]] = []  # [slot, frames]
         self._spent = 0
+        self._lapsed = 0  # of those, which would count only if the clock had jumped
+        self._steady_from_s = inf  # in monotonic time, when no frame is left from before a possible jump
         self._slot_ends_s = 0.0  # in monotonic time. Until then no frame ceases to count
         self._unproven = TokenBucket(_UNPROVEN_AT_ONCE, 1 / _UNPROVEN_EVERY_S)
         self._kept_for_new = TokenBucket(_LEFT_BY_CALL, 1 / _UNPROVEN_EVERY_S)
@@ -78,6 +84,11 @@ class TxBudget:
 
     def allow_for_calls(self) -> None:
         self._bulk_budget = BULK_BUDGET - _CALLS_RESERVE
+
+    def watch_clock(self, may_have_jumped: bool) -> None:
+        """Note that the radio notices every jump of the clock from now on. Call it again at each."""
+        self._steady_from_s = self._clock.monotonic_s + _SLOTS * _SLOT_S * may_have_jumped
+        self._slot_ends_s = 0.0
 
     def recall(self) -> None:
         """Restore the count of sent frames from flash, at a boot.
@@ -111,6 +122,7 @@ class TxBudget:
             counted, self._slots, self._spent = self._slots, [], 0
             for slot, frames in counted:
                 self._add(min(slot + slots, self._slot), frames)
+            self._slot_ends_s = 0.0
             self._save()
 
     def spent(self) -> int:
@@ -120,14 +132,27 @@ class TxBudget:
             self._slot_ends_s = (slot + 1.0) * _SLOT_S
             while self._slots and self._slots[0][0] <= slot - _SLOTS:
                 self._spent -= self._slots.pop(0)[1]
+            self._lapsed = self._sent_by(slot - self._counted_slots())
         if self._unsaved_from is None:
-            return max(self._spent, _BUDGET) if self._store.is_on_another_board else self._spent
+            spent = self._spent - self._lapsed
+            return max(spent, _BUDGET) if self._store.is_on_another_board else spent
         return max(self._spent, _BUDGET + min(max(self._sent - self._unsaved_from, 0), self._spent))
 
     def freed_within(self, seconds: int) -> int:
         """How many sent frames will stop counting against the budget within so many `seconds`."""
-        until = self._slot - _SLOTS + seconds // _SLOT_S
-        return sum([frames for slot, frames in self._slots if slot <= until]) if self.spent() else 0
+        until = self._slot - self._counted_slots() + seconds // _SLOT_S
+        return self._sent_by(until) - self._lapsed if self.spent() else 0
+
+    def _counted_slots(self) -> int:
+        return _STEADY_SLOTS if self._slot * _SLOT_S >= self._steady_from_s else _SLOTS
+
+    def _sent_by(self, last_slot: int) -> int:
+        sent = 0
+        for slot, frames in self._slots:
+            if slot > last_slot:
+                break
+            sent += frames
+        return sent
 
     def frames_left(self) -> int:
         return max(_BUDGET - self.spent(), 0)
