@@ -2,8 +2,8 @@
 
 import pytest
 
-from frostline.formats.limits import FRAMES_PER_HOUR
-from tests.support.csl_field import Field, bulk, line
+from frostline.formats.limits import FRAMES_PER_HOUR, HOUR_S
+from tests.support.csl_field import Field, line
 
 
 def spent_at_once() -> Field:
@@ -35,10 +35,12 @@ def test_they_count_for_65_minutes_if_the_clock_may_have_jumped(upset: str) -> N
 @pytest.mark.parametrize("jump_s", [0, 7, 50, 115, 230])
 @pytest.mark.parametrize("at_minute", [20, 66])
 def test_no_jump_lets_a_busy_mote_send_too_many_frames_in_an_hour(jump_s: int, at_minute: int) -> None:
-    field = Field(line(2)).switch_on(0, 1).wait(600)
+    field, sent_s = Field(line(2)).switch_on(0, 1).wait(600), []
     for second in range(600, 80 * 60, 10):
         if second == 60 * at_minute:
             field.air.skew(0, jump_s)
-        field.send(0, 1, bulk(24))
-        field.wait(10)
-    assert 1_300 < field.peak_frames(0) <= FRAMES_PER_HOUR
+        budget = field.wait(10).call(0).budget
+        sent_s += [field.now_s] * budget.frames_left()
+        budget.charge(budget.frames_left())
+    assert len(sent_s) > FRAMES_PER_HOUR
+    assert all(later - earlier > HOUR_S for earlier, later in zip(sent_s, sent_s[FRAMES_PER_HOUR:]))
