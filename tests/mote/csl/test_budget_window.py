@@ -43,4 +43,4 @@ def test_no_jump_lets_a_busy_mote_send_too_many_frames_in_an_hour(jump_s: int, a
         sent_s += [field.now_s] * budget.frames_left()
         budget.charge(budget.frames_left())
     assert len(sent_s) > FRAMES_PER_HOUR
-    assert all(later - earlier > HOUR_S for earlier, later in zip(sent_s, sent_s[FRAMES_PER_HOUR:]))
+    assert all(at_s - sent_s[first] > HOUR_S for first, at_s in enumerate(sent_s[FRAMES_PER_HOUR:]))
