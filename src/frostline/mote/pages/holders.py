@@ -19,6 +19,8 @@ from frostline.mote.pages.page import Page
 
 _SOON_S: Final = 60  # for frames that come back within it, it is quicker to wait than to search
 _SEARCHING_S: Final = 400  # since the only holder may still be waiting for the page itself
+_WITH_CALLS_PERCENT: Final = 125  # of a page's fragments
+_SHARER_PARTS: Final = 3  # a child that shares trains costs one in so many of their frames, in repairs
 LOOK_S: Final = 10  # between looks, while a mote is short of frames or searches
 
 
@@ -32,20 +34,30 @@ def frames_to_finish(page: Page, batches: int, motes: int, percent: int) -> int:
     """
     rest = sum(page.sizes_from(batches))
     size = rest if batches else min(rest, motes * page.piece_bytes)
-    return 100 * size // (FRAGMENT_BYTES * max(percent, 1))
+    return _WITH_CALLS_PERCENT * size // (FRAGMENT_BYTES * max(percent, 1))
 
 
-def put_off(children: list[Child], page: Page, courier: Courier) -> list[Child]:
-    """The children whose own trains must wait, since the frames may be needed to finish the largest child.
+def put_off(children: list[Child], page: Page, courier: Courier) -> tuple[list[Child], list[Child]]:
+    """The children whose own trains must wait, since the frames may be needed to finish the largest child,
+    and those of them that may not even share its trains.
 
     Two children that each lack one batch bring no votes. One that has the page can serve the other.
     """
     unserved = [one for one in children if one.is_ready and one.lacks_some_of(page)]
     if len(unserved) < 2:
-        return []
-    first = max(unserved, key=Child.motes)
-    spare = frames_at_hand(courier) - _frames_for(first, page, courier)
-    return [one for one in unserved if one is not first and _frames_for(one, page, courier) > spare]
+        return [], []
+    unserved.sort(key=lambda one: (-one.motes(), one.id))  # the same order under MicroPython's sort
+    spare = frames_at_hand(courier) - _frames_for(unserved[0], page, courier)
+    later, last = [], []
+    for child in unserved[1:]:
+        frames = _frames_for(child, page, courier)
+        if frames > spare:
+            later.append(child)
+        if frames > _SHARER_PARTS * spare:
+            last.append(child)
+        elif child.takes_batches:
+            spare -= frames // _SHARER_PARTS
+    return later, last
 
 
 def _frames_for(child: Child, page: Page, courier: Courier) -> int:
