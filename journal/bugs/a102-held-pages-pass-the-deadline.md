@@ -8,4 +8,6 @@
 
 **The fix, and what it cost.** [Held pages are owed](../held-pages-owed.md). A later sortie also forgot the undecoded batches of a page that was partly decoded, and no longer does.
 
-**The test.** `tests/drone/test_obeying_the_deadline.py`. [A very short split](../held-pages-owed.md#what-is-left) is still open, with a test in `tests/known/test_short_splits.py`.
+The first fix looked only for signs on the motes that were met, and missed a very short split. Now [every seal carries the holders' news](../held-pages-owed.md#why-a-seal-settles-it).
+
+**The tests.** `tests/drone/test_obeying_the_deadline.py` and `tests/drone/test_news_of_held_pages.py`.

@@ -6,6 +6,6 @@
 
 **The cause.** A quiet [debt](../held-pages-owed.md) ends at the next seal, which shows only that the mesh is joined now. `HeldPages.debts` looks for the other signs only since the earlier flight.
 
-**The fix.** A quiet debt stays, like any other, until enough of its motes have been met. A survey with pauses in its seals must therefore meet more motes.
+**The fix.** A quiet debt stays, like any other, until enough of its motes have been met. Since [A126](a126-slow-loggers-are-overdue.md), a later seal ends it again if that seal brings no news of held pages.
 
 **The test.** `tests/drone/test_owed_pages.py`.

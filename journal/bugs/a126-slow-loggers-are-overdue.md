@@ -4,6 +4,10 @@
 
 **How it showed.** Nine motes took one reading every three hours, with no fault, and flights met the same four as often. From half of the window on, every flight exited with 1, and after a whole window the deadline stayed in the past. A flight over all motes cleared it. No reading was lost.
 
-**Cause.** `HeldPages._first_pause_s` takes any two hours without a seal for a possible split, however seldom the loggers read. It matters only if more than a quorum of motes stay unmet.
+**Cause.** `HeldPages._first_pause_s` took any two hours without a seal for a possible split, however seldom the loggers read. It matters only if more than a quorum of motes stay unmet.
 
-**Test.** `tests/known/test_slow_loggers.py`.
+**Fix.** [A seal now shows whether pages were held before it](../held-pages-owed.md#why-a-seal-settles-it), so only the time since the last seal counts as a pause.
+
+**Cost.** The window counts from that seal, if it is over two hours old.
+
+**Test.** `tests/drone/test_news_of_held_pages.py`.

@@ -6,8 +6,8 @@
 
 **The cause.** The longer window is only in a register of each mote's flash. A mote that has lost it erases by the first window.
 
-**The fix.** From a restart until the drone meets it, a mote lets no load over k push out a page until the longest possible window has passed. [The options and what is left](../unfetched-pages.md) have their own page.
+**The fix.** After a restart, a mote keeps the pages that it then stores for the longest possible window, until a flight or a round tells it that its own is right. A first fix did so only under a load over k, and missed a flash that large shares had filled. [The options](../unfetched-pages.md) have their own page.
 
-**What it costs.** Readings can wait for a flight, after a restart and an overload that fills the flash.
+**What it costs.** Readings can wait for a late flight, after a restart and once the flash is full.
 
-**The test.** `tests/store/test_unfetched_pages.py`.
+**The tests.** `tests/store/test_unfetched_pages.py` and `tests/device/test_lost_longer_window.py`.

@@ -6,8 +6,8 @@
 
 **The cause.** Both witnesses of a page's age were too high at once, and the mote made no use of what the drone's visits had shown of its clock.
 
-**The fix.** A clock that the last two visits found fast counts only at the rate that they measured. A clock that has run fast only since then [cannot be told from a sound one](../unfetched-pages.md#what-is-left-and-why), so that case stays open.
+**The fix.** A clock that the last two visits found fast counts only at the rate that they measured. And a load that is over k by the mote's clock pushes out no page that came after the last visit. [What remains cannot be told from a sound mesh](../unfetched-pages.md#what-is-left-and-why), and stays open.
 
-**What it costs.** Such a mote keeps its pages for longer than it need, if its clock has since come right.
+**What it costs.** Under a load over k, readings wait for a late drone once the flash is full.
 
 **The test.** `tests/store/test_unfetched_pages.py`.

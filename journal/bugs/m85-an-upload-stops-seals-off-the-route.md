@@ -7,10 +7,11 @@ An independent test of the fix of [M67](m67-a-window-lost-in-a-rollback.md) foun
 After a restart, a mote kept the pages from before a load over k until the drone had met that very mote. Motes off the route were never met.
 
 ## The fix
-The round already tells all motes the time of a visit. The visited mote now moves that time back by up to 250 seconds, so that its remainder by 251 shows the mote's window. A mote that has the same window has lost no longer one, and erases as usual. One that has lost it still waits, so [M80](m80-a-short-flight-freed-pages.md) stays fixed.
+The round already tells all motes the time of a visit. In the first of the two turns in which it does so, the visited mote now tells its window too. A mote whose own is no shorter has lost no longer one, and erases as usual. One that has lost it still waits, so [M80](m80-a-short-flight-freed-pages.md) stays fixed.
+The first fix hid the window in the time's remainder by 251. That took some windows for others, and now and then found one in the time of a mote of 0.6.0.
 
 ## What it costs
-No frame changes, and pages are dated up to four minutes younger. Two windows that differ by a multiple of 250 hours have the same remainder, and the time that a mote of 0.6.0 tells has the right one by chance in one flight of 251. In those cases, after a rollback and under a load over k, M67 can return. A field of its own would end that, at the next change of the frames' format.
+Pages are dated up to four minutes younger. Motes of 0.6.0 understand only the second turn's news, and a window of over 330 days does not fit the message, so it is not told.
 
 ## The test
-`test_news_of_a_visit_to_a_mote_that_is_sure_of_the_same_window_frees_pages` in `tests/store/test_unfetched_pages.py`.
+`test_only_news_of_a_mote_that_is_sure_of_no_longer_window_ends_the_doubt` in `tests/store/test_unfetched_pages.py`.

@@ -69,7 +69,7 @@ def test_a_layout_does_not_change_under_one_number() -> None:
     """If this fails, raise `FORMAT` and the purposes of the mesh's MACs, unless nothing can be misread."""
     kinds = [kind for module in (frames, records, visit) for kind in vars(module).values()]
     layouts = sorted({f"{kind.__name__}{kind._fields}" for kind in kinds if hasattr(kind, "_fields")})
-    assert (FORMAT, crc32(" ".join(layouts).encode())) == (10, 1922380720)
+    assert (FORMAT, crc32(" ".join(layouts).encode())) == (10, 2119368870)
 
 
 def test_a_frame_of_a_former_format_is_not_authentic() -> None:

@@ -160,4 +160,8 @@ def test_a_visit_is_told_only_while_both_the_turns_and_the_clock_call_it_news(ho
     host.tell_time(500)
     host.wait(wait_s)
     host.offer()
-    assert [hearsay.to_tell_in(turn) for turn in turns] == [500 * is_told for is_told in told]
+    heard = []
+    host.mote.state.store.hear_of_visit = lambda true_s, *_: heard.append(true_s)
+    for turn in turns:
+        hearsay.hear(hearsay.to_tell_in(turn))
+    assert heard == [256, 500][: sum(told)]  # the first is rounded down, to make room for the window

@@ -242,7 +242,7 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
     waves = rounds._WAVES_MAX + 1  # an owner may not yet have let go of its last
     peers = PEERS_MAX if config.link_layer == DEFAULT_SLEEPING else NEIGHBOURS_MAX
     transfers = 2 * peers
-    kinds = 24  # of registers (mote/store/registers.py)
+    kinds = 25  # of registers (mote/store/registers.py)
     listed = {
         "Chip.free": SmallTable(SEGMENTS, 6),
         "Chip.worn": SmallTable(SEGMENTS, 1),
@@ -257,9 +257,9 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
         "Readings._doubted": SmallTable(SEGMENTS, 1),
         # The hint, the spread, the refusals, the fates and the proofs may fill a record.
         # The seals have up to 144 bytes, and the state, marks, keys and visits up to 110.
-        # Six have a flag, a count or a position, of 7 bytes at most. A clock's lead has 15. No other has 40.
+        # Seven have a flag, a count or a position, of up to 7 bytes. A clock's lead has 15. No other has 40.
         "Registers._values": SmallTable(
-            kinds, -(-8 * (5 * RECORD_BYTES_MAX + 144 + 4 * 110 + 6 * 7 + 15 + (kinds - 17) * 40) // kinds)
+            kinds, -(-8 * (5 * RECORD_BYTES_MAX + 144 + 4 * 110 + 7 * 7 + 15 + (kinds - 18) * 40) // kinds)
         ),
         "Registers._blocks": SmallTable(kinds, 27),
         "Registers._stale": SmallTable(kinds, 1),
@@ -294,7 +294,7 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
         "Ways._vias": SmallTable(ways._LISTS_MAX, 16 + ways.LINKS_MAX),
         "Ways.silent": SmallTable(ways._LISTS_MAX, 16),
         "Stakes._stakes": SmallTable(
-            stakes._STAKES_MAX, 56 + 2 * 30 + 16 + 64 + 17 + 40 + 16 + 16 * TWINS_MAX
+            stakes._STAKES_MAX, 56 + 2 * 30 + 16 + 64 + 17 + 40 + 2 * 16 + 16 * TWINS_MAX
         ),
         # Its place on a flash of up to 16 MB, and whether it has a receipt.
         "_Stake.offered": SmallTable(stakes.OFFERED_MAX, 24 + 1),

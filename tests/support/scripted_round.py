@@ -149,6 +149,7 @@ def offer_for(host: MoteHost, readings: list[bytes] | None = None, **fields: Any
     )
     plan = thin_bound.choose_with_slack(config.deployed, 0, shape, config.quorum, thin_bound.PART_BYTES_MAX)
     terms = changed(Terms(FORECAST), batches=1, ids=config.deployed, plan=plan.number, **fields)
+    terms.visited_s = max(terms.visited_s, report.visited_s)  # a leader gives the news back
     terms.tag = report.name[-waves.TAG_BYTES :]
     terms.symbol_bytes = terms.last_symbol_bytes = len(batch) // shape.generation_size
     return changed(Offer(report.nonce, 1, report.number, terms), batch=1, data=batch)

@@ -43,6 +43,8 @@ class ClockSetting:
             store.clock.is_in_doubt = True
             self._kept = store.clock.setting  # so that the file is left as it is
         self._noted = store.clock.setting
+        # The flash has then not saved which held readings that doubt touches.
+        self.has_left_a_doubt = self._is_flash_in_doubt and store.clock.is_in_doubt
 
     def note(self) -> None:
         """Call it at a doubt, and before each reply to the drone. That waits, so a change is written once."""

@@ -204,6 +204,8 @@ class Daemon:
         self._lead = ClockLead(self._mote.state, lambda: uptime_s() * settings.clock.speed)
         self._mote.radio.answer_ms = int(min(_ANSWER_REAL_MS * settings.clock.speed, _ANSWER_MS_MAX))
         self._setting = ClockSetting(folder.clock_setting, self._mote.state)
+        if self._setting.has_left_a_doubt:
+            self._mote.source.held.note_doubt()
         self._pace = Pace(settings.clock.speed, has_own_crystal=sleeps)
         self._pace.read(coprocessor.reckoned_s if coprocessor else settings.clock.now_s)  # its baseline
         self._outages = OutageWatch(folder.system_clock, settings.clock, self._mote.clock)
@@ -214,8 +216,8 @@ class Daemon:
         # Until a visit has set the clock, a step may have put it right, and so shows earlier readings wrong.
         is_unset = not self._mote.clock.visited_s and bool(self._mote.state.store.readings.newest)
         if has_system_time and is_unset and self._outages.way_stepped():
-            self._mote.doubt_clock(has_stepped=True)
             self._mote.source.held.note_doubt()  # since the size of that step is not known
+            self._mote.doubt_clock(has_stepped=True)
         self._setting.note()
         binding.attach(self._mote.state)
         self._mote.attach_board(self._binding.answer_drone)

@@ -14,7 +14,7 @@ that adds an independent equation, so a mote that has ended its visit has nothin
 
 import zlib
 from collections import Counter
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import replace
 from functools import cache, partial
 from itertools import groupby
@@ -105,6 +105,7 @@ class _Read(NamedTuple):
     met_s: float = inf  # when its present boot was met, by a visit that left no time on its flash
     offered: bytes = b""  # as `Starts.offered_by` gave it before this visit
     current_s: float = -inf  # its last visit before this flight, if that found it current
+    held_s: float = inf  # when a round last told it of held pages. A mote of release 0.6.0 cannot say
 
 
 class Collector:
@@ -191,6 +192,7 @@ class Collector:
             met_s = met_s if mark == client.mark else inf
             current_s = self._current_s(mote)
             read = _Read(index.items, read_s, is_from_birth, bool(tick), met_s, offered, current_s)
+            read = read._replace(held_s=client.heard_of_held_s())
             self._indexes[mote], self._logs[mote] = read, log
             has_stored_the_time = client.was_told_time and log.runs[-1].has_visit
             if client.mark not in (b"", mark) and not has_stored_the_time and log.runs[-1].since_s >= read_s:
@@ -397,7 +399,7 @@ class Collector:
             return page in with_shares or not self._haul.is_finished(page)
 
         with self._archive.saving():
-            for mote, (items, read_s, *_, offered, _) in self._indexes.items():
+            for mote, (items, read_s, *_, offered, _, _) in self._indexes.items():
                 is_retired = mote in self._rosters.members.retired
                 self._logs[mote] = MoteLog.of(items, read_s, self.window_start_s, is_retired, offered)
                 self._date_birth(mote)
@@ -425,22 +427,26 @@ class Collector:
 
     def held_debts(self, is_dated: bool = True) -> tuple[list[Debt], list[int]]:
         """What is owed of held readings if the flight lands now, and the motes that it should still meet."""
-        debts = self._held.debts(self._rosters, self.emptied(), self.erased.lacking_pages(), is_dated)
+        met = {mote: self._indexes[mote].held_s for mote in self.emptied()}
+        debts = self._held.debts(self._rosters, met, self.erased.lacking_pages(), is_dated)
         return debts, self._held.awaited(debts)
 
     def ranks(self) -> dict[int, tuple[int, int]]:
         return self._haul.ranks()
 
-    def is_sure(self) -> bool:
+    def is_sure(self, route: Collection[int] = ()) -> bool:
         """Whether the flight has all that the archive needs: its cover is long enough, every sealed batch
         decodes, and no held readings are owed.
+
+        A mesh that is only quiet keeps it flying if the landing would ask for motes, and the `route` has
+        enough of them.
         """
         is_due = len(self.reaching) >= self._judged_at + int(_JUDGED_AGAIN_AFTER * self._judged_at)
         is_due |= self._survey.is_quorum(self._whole)
         if not is_due or not self._survey.is_quorum(self.reaching) or self._haul.lacks_a_sealed_batch():
             return False
         is_sure = max(self.cover().since_s, self.joins_from_s) <= self.needed_s
-        is_sure = is_sure and all(one.is_quiet for one in self.held_debts()[0])
+        is_sure = is_sure and not self._held.calls_for_more(self.held_debts()[0], route)
         self._judged_at = 0 if is_sure else len(self.reaching)
         return is_sure
 

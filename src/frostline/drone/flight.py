@@ -335,7 +335,7 @@ class Flight:
         for mote in route:
             self._visit(mote, sealed_too=False)
             yield self.visits[mote]
-            if not to_the_end and decoder.is_sure():
+            if not to_the_end and decoder.is_sure(route):
                 break
         decoder.finish_decoding()
         for mote in decoder.with_readings_left():

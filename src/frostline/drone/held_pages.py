@@ -8,13 +8,16 @@ these signs among the motes that it has met, and leaves a `Debt` for the others 
 1. It knows of an unsealed page that it has not decoded.
 2. Most of its motes could not seal for a time, so the rest may have been apart, with pages of their own.
 3. The numbers of an unmet source's readings have a hole, which the source may have erased.
-4. No page sealed for a time, so nothing shows that the mesh was joined then.
+4. A round has told one of them that some mote has a page which may be held (mote/pages/hearsay.py).
+5. No page has sealed lately, so that news may be yet to come. The next seal settles it. Motes of release
+   0.6.0 keep no such news, so among them any long pause in the seals is a sign.
 
 An *open* page is one that could not seal in its own round.
 """
 
 from collections.abc import Collection, Iterator, Mapping
 from itertools import pairwise
+from math import inf
 
 from frostline.drone.archive import Archive
 from frostline.drone.archive.sources import accounts_of
@@ -53,27 +56,34 @@ class HeldPages:
         self._too_few = survey.stripe_quorum  # voters for a page to be held
 
     def debts(
-        self, rosters: SurveyState, met: Collection[int], erased: Collection[bytes], is_dated: bool
+        self, rosters: SurveyState, met: Mapping[int, float], erased: Collection[bytes], is_dated: bool
     ) -> list[Debt]:
         """What is owed if the flight lands now, by earlier flights' signs and by its own.
 
-        It has emptied the motes in `met`, whose sources have `erased` readings of these pages. An old debt
-        is given up only if the flight `is_dated`, since its clock may be fast.
+        It has emptied the motes in `met`, whose sources have `erased` readings of these pages. With each
+        mote comes the time when it last heard of held pages, or inf if it cannot say. An old debt is given up
+        only if the flight `is_dated`, since its clock may be fast.
         """
         members = rosters.members
         unmet = {mote for mote in members.in_service(self._survey) if mote in members.standing} - set(met)
         since_s = max(self._fetched_s, min((self._emptied_s.get(mote, 0) for mote in unmet), default=0))
-        earlier = [
-            self._with_new_pages(one, met, erased)
-            for one in rosters.deadline.debts
-            if not (is_dated and one.found_s + self._window_s < self._at_s)
-            and not (one.is_quiet and one.since_s >= since_s)  # since this flight looks at that time again
-        ]
+        heard_s = max((at_s for at_s in met.values() if at_s < inf), default=-inf)
+        seals_s = sorted(at_s for at_s in map(_named_s, self._haul.sealed_pages()) if at_s < self._at_s)
+        would_know = is_dated and inf not in met.values() and self._survey.is_quorum(met)
+        settled_s = seals_s[-1] if seals_s and would_know else -inf
+        earlier = []
+        for one in rosters.deadline.debts:
+            one = self._with_news(one, met, erased, heard_s)
+            is_too_old = is_dated and one.found_s + self._window_s < self._at_s
+            # This flight looks at the time from `since_s` on again.
+            if not (is_too_old or (one.is_quiet and (one.since_s >= since_s or one.found_s < settled_s))):
+                earlier.append(one)
         own = Debt(since_s, self._at_s, sorted(unmet), sorted(self._undecoded(met, erased, since_s)))
         are_few = len(unmet) <= self._too_few  # so that only the pages which it knows of can be held
-        if are_few or own.pages or self._could_not_seal(since_s) or self._has_holes(unmet, since_s):
+        has_sign = bool(own.pages) or heard_s > since_s
+        if are_few or has_sign or self._could_not_seal(since_s) or self._has_holes(unmet, since_s):
             earlier.append(own)
-        elif (paused_s := self._first_pause_s(since_s)) is not None:
+        elif (paused_s := self._first_pause_s(max(since_s, settled_s), seals_s)) is not None:
             earlier.append(own._replace(since_s=paused_s, is_quiet=True))
         return list(self._unpaid(earlier, unmet))
 
@@ -83,10 +93,17 @@ class HeldPages:
         due = (one for one in debts if not one.is_quiet or one.since_s < half_s)
         return sorted({mote for one in due for mote in one.unmet})
 
-    def _with_new_pages(self, debt: Debt, met: Collection[int], erased: Collection[bytes]) -> Debt:
-        """The debt, with the lacking pages that this flight has found, which may be those that it was for."""
+    def calls_for_more(self, debts: Collection[Debt], route: Collection[int]) -> bool:
+        """Whether a flight that has these `debts` should go on along its `route`."""
+        awaited = set(self.awaited(debts))
+        can_pay = bool(awaited) and len(awaited.difference(route)) <= self._too_few
+        return can_pay or not all(one.is_quiet for one in debts)
+
+    def _with_news(self, debt: Debt, met: Collection[int], erased: Collection[bytes], heard_s: float) -> Debt:
+        """The debt, with the signs that this flight has found, which may be of the pages that it was for."""
         pages = self._undecoded(met, erased, debt.since_s).union(debt.pages)
-        return debt._replace(pages=sorted(pages), is_quiet=debt.is_quiet and not pages)
+        is_quiet = debt.is_quiet and not pages and heard_s <= debt.since_s
+        return debt._replace(pages=sorted(pages), is_quiet=is_quiet)
 
     def _unpaid(self, debts: list[Debt], unmet: set[int]) -> Iterator[Debt]:
         with_shares = self._haul.pages_with_shares()
@@ -96,13 +113,12 @@ class HeldPages:
             if len(motes) > self._too_few or (motes and pages):
                 yield one._replace(unmet=motes, pages=pages)
 
-    def _first_pause_s(self, since_s: float) -> float | None:
+    def _first_pause_s(self, since_s: float, seals_s: list[int]) -> float | None:
         """When the first long time without a seal began, from `since_s` on, or None if there was none.
 
-        Later seals say nothing of that time. One that ended before the window is past help.
+        One that ended before the window is past help.
         """
-        sealed_s = map(_named_s, self._haul.sealed_pages())
-        times_s = [since_s, *sorted(one for one in sealed_s if since_s < one < self._at_s), self._at_s]
+        times_s = [since_s, *(one for one in seals_s if one > since_s), self._at_s]
         for from_s, until_s in pairwise(times_s):
             if until_s - from_s > _MARGIN_S and until_s > self._at_s - self._window_s:
                 return from_s

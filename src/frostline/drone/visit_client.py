@@ -53,7 +53,7 @@ from frostline.formats.visit import (
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX
 from frostline.mote.resizing import sizing_in
 from frostline.mote.roster import digest_of, parts_of
-from frostline.mote.time.clock import LAST_S
+from frostline.mote.time.clock import DRIFT_MAX, LAST_S
 from frostline.mote.visit import NO_TIME_S
 
 ATTEMPTS_PER_VISIT = 3  # a mote may reboot in mid-visit
@@ -569,6 +569,16 @@ class VisitClient:
         else:  # a mote of release 0.6.0, or a testbed's. An added one was not there at hour 0
             drifted_s = now_s if self.mote < context.survey.deployed else 0
         return bool(told.marks & visit.HAS_STEPPED) or abs(self.report.wall_s - now_s) > allowed_s(drifted_s)
+
+    def heard_of_held_s(self) -> float:
+        """The latest time at which a round can last have told the mote of pages that may be held.
+
+        It is -inf if none has, and inf for a mote of release 0.6.0. Call it after `synchronise`.
+        """
+        if not self._boot:
+            return inf
+        ago_s = self._boot.held_ago_s
+        return self.opened_s - (ago_s - 1) * (1 - DRIFT_MAX) if ago_s else -inf
 
     def _row(self, was_wrong: bool) -> VisitRow:
         """What this visit has seen. Call it after the `TimeSync`, and before that is noted."""

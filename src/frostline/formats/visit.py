@@ -385,7 +385,7 @@ class KeyReport(NamedTuple):
     roster_digest: bytes = b""  # since a backup of the drone's record can give a version a second meaning
 
 
-@named("first_number up_s ran_s setting righted_s")
+@named("first_number up_s ran_s setting righted_s held_ago_s")
 class BootReport(NamedTuple):
     """A mote's report of its present boot, and of its clock as this visit found it."""
 
@@ -394,6 +394,7 @@ class BootReport(NamedTuple):
     ran_s: int  # since the first boot on this flash, at the least
     setting: int  # its clock's correction, and whether that is in doubt (formats/records.py)
     righted_s: int  # the earliest true time of the last visit that found its clock wrong, or 0
+    held_ago_s: int = 0  # one more than the time since a round told it of held pages, or 0 if none has
 
 
 VisitReply = Union[OpenReply, FreshnessReport, Data, KeyReport, BootReport]

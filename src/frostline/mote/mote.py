@@ -301,7 +301,8 @@ class Mote:
                 self.clock.slipped_s += self.clock.monotonic_s - before_s  # or each would end a round's waits
             return True
         self.telemetry.report(ClockGap(round(self.clock.gap_s - gap_s)))
-        if self.clock.has_stepped and not had_stepped:
+        # A restart would otherwise take this gap for its outage, and doubt the held readings.
+        if self.clock.has_stepped and (not had_stepped or self.source.held_count):
             succeeds(self.state.save_state, tries=1)  # or else a heartbeat does
         self._allow_for_set_back(may_be_repeated=before_s < self._unsteady_until_s)
         self.rounds.on_clock_gap()

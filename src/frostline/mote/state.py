@@ -4,6 +4,7 @@ They are kept in *registers* (store/registers.py). *Monotonic time* is the mote'
 leaves out jumps of its clock.
 """
 
+from collections.abc import Callable
 from contextlib import suppress
 from typing import TypeVar
 
@@ -26,6 +27,7 @@ from frostline.mote.events import DamageFound, FlashFailed, Telemetry
 from frostline.mote.ports import Flash
 from frostline.mote.retry import succeeds
 from frostline.mote.store import registers
+from frostline.mote.store.held_news import HeldNews
 from frostline.mote.store.holdings import Holdings
 from frostline.mote.store.pages import Pages
 from frostline.mote.store.readings import lead_s, reading_in
@@ -68,12 +70,13 @@ class State:
         self.store = store = Store(flash, room, lambda operation: telemetry.report(FlashFailed(operation)))
         self.pages = Pages(store)
         self.holdings = Holdings(store, config.mote)
+        self.held_news = HeldNews(store.registers)
         self._registers = saved = store.registers
         fields = self._saved_state()
         is_untouched = not (fields or store.has_data or saved.is_damaged)
         self.is_first_boot = is_untouched and bool(saved.get(registers.DEPLOYED)) and not config.is_added
         self.has_stale_state = saved.may_be_stale(registers.STATE)  # a newer one may have been lost
-        monotonic_s, then_s, setting, version, is_disowned, visited_s, stepped, _ = (
+        monotonic_s, then_s, setting, version, is_disowned, visited_s, stepped, doubted = (
             fields[:_STATE_FIELDS] or _NO_STATE
         )
         setting += SETTING_STEPPED * (stepped == 1)  # format 9 had a time in that field
@@ -92,6 +95,11 @@ class State:
         self.clock.righted_s = int.from_bytes(righted) if righted else visited_s
         is_in_doubt = self.has_stale_state or not (fields or (is_untouched and saved.get(registers.DEPLOYED)))
         self.clock.is_in_doubt |= is_in_doubt
+        # The receipts before this position may be older than the clock shows (store/receipt_dates.py).
+        # A clock that has stepped dates no long outage, and release 0.6.0 saved no position.
+        is_undated = self.clock.has_stepped and not -1 < self.down_s < SHORT_OUTAGE_S
+        position = store.pages.end if is_in_doubt or is_undated or not doubted else doubted - 1
+        self.doubted_until: Callable[[], int] = lambda: position
         self.roster_version = LOST_ROSTER if is_in_doubt else version
         self.booted_s = self.remembers_since_s = self.clock.monotonic_s
         self.overloaded_s = -1  # when a round of this boot last left more fresh readings than can be in time
@@ -192,7 +200,8 @@ class State:
         clock = self.clock
         stepped, setting = divmod(clock.setting, SETTING_STEPPED)
         fields = self.now_s, to_unsigned(int(clock.hardware_s)), setting, self.roster_version
-        packed = pack_integers(fields + (self._is_disowned, clock.visited_s, stepped, 0) + self.frames)
+        doubted = (1 + self.doubted_until()) * clock.is_in_doubt
+        packed = pack_integers(fields + (self._is_disowned, clock.visited_s, stepped, doubted) + self.frames)
         if self.visit_name != self._registers.get(registers.VISIT_NAME):  # first, so that it is never older
             self._registers.put(registers.VISIT_NAME, self.visit_name)
         righted = clock.righted_s.to_bytes(_TIME_BYTES)

@@ -35,7 +35,7 @@ from frostline.mote.roster import RosterStore
 from frostline.mote.source import Source
 from frostline.mote.state import SHORT_OUTAGE_S, State
 from frostline.mote.store.readings import MINUTE_BYTES
-from frostline.mote.store.registers import SIZING
+from frostline.mote.store.registers import SIZING, VISITS
 from frostline.mote.store.store import NoRoom
 from frostline.mote.store.stream import Entry
 from frostline.mote.time.clock import LAST_S, ClockSample
@@ -65,6 +65,7 @@ class MoteView:
         self._take_roster_part = take_roster_part
         self._budget = radio.budget
         self._opened = state.clock.sample()
+        self._held_stored = self._held_read = -1  # `HeldNews.stored` at the opening, and once pages are read
         self._had_stepped = False  # its clock, as this visit found it
         self._setting = self._righted_s = 0  # likewise
         self._visited_s = 0  # the earliest true time of the last visit, as this one found it
@@ -88,6 +89,7 @@ class MoteView:
         self._roster.is_as_visit_found_it = one.roster_digest == self._roster.digest
         self._failures_before = self._state.store.chip.failures
         self._has_passed_damage = self._was_told_time = False
+        self._held_stored, self._held_read = self._state.held_news.stored, -1
 
     def open_for_s(self, one: Visit) -> float:
         return self._since_s(one.opened)
@@ -193,8 +195,10 @@ class MoteView:
     def boot_report(self) -> visit.BootReport:
         opened_s = self._opened.monotonic_s
         up_s, ran_s = opened_s - self._state.booted_s, opened_s - SHORT_OUTAGE_S  # at which that time begins
+        heard_s = self._state.held_news.heard_s
+        held_ago_s = 1 + max(int(opened_s) - heard_s, 0) if heard_s else 0
         return visit.BootReport(
-            self._source.first_number, int(up_s), int(ran_s), self._setting, self._righted_s
+            self._source.first_number, int(up_s), int(ran_s), self._setting, self._righted_s, held_ago_s
         )
 
     def take_time_sync(self, sync: TimeSync) -> None:
@@ -254,11 +258,18 @@ class MoteView:
             self._source.held.note_fetched(parse_spans(notice.spans), self._state.now_s)
 
     def entries(self, stream: int, start: int) -> Iterator[Entry]:
-        self._state.store.ages.knows_window = True  # a drone hands over any longer one before it fetches
+        if not self._state.store.ages.knows_window:  # a drone hands over any longer one before it fetches
+            self._state.store.ages.knows_window = True
+            with suppress(OSError):
+                self._state.store.registers.update(VISITS, self._state.store.ages.pack())
         if stream == page_log.PAGES:
+            self._held_read = self._held_stored
             return self._state.pages.entries(start)
         if stream == page_log.COPIES:
             return self._state.store.copies.entries(start, -1, True)
+        if not self.has_failed():
+            with suppress(OSError):  # a drone fetches the shares before it asks for the readings
+                self._state.held_news.note_told(self._held_read)
         self._doubts_notice |= not start  # this drone may have another archive, and may send no notice
         return cut_entries(self._own_entries(start), lambda raw: raw[MINUTE_BYTES:])
 

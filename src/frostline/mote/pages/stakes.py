@@ -118,6 +118,7 @@ class _Stake:
         self.positions: list[int] = []  # of its share
         self.has_list = False  # so a vote for the page is one for the list too
         self.batches = 0  # as a bitmap, if the page could seal
+        self.told = -1  # the news of held pages that its terms had (hearsay.py)
         self.outcome: Outcome | None = None
 
 
@@ -398,11 +399,10 @@ class Stakes:
         if terms.forecast.can_seal and terms.forecast.is_overloaded:
             self._mote.state.overloaded_s = self._mote.state.now_s
         self._note_twins(stake, terms.twins)
-        is_news = is_echoed and name == self._last_rank[2]
-        if terms.visited_s and is_news:
-            state = self._mote.state
-            with suppress(OSError):
-                state.store.hear_of_visit(terms.visited_s, int(state.clock.hardware_s), state.now_s)
+        if is_echoed and name == self._last_rank[2]:
+            self.hearsay.hear(terms.visited_s)
+        if not stake.has_terms:
+            stake.told = self.hearsay.told_by(terms)
         if not terms.batches:  # or else only the outcome shows that the source can hear of a seal
             self._mote.source.note_decision([])
         if terms.census.present and not stake.has_terms:
@@ -435,6 +435,7 @@ class Stakes:
                 else 2 + min(self._old_max, _OFFERED_MIN) // 4
             )
         has_share = page.has_share(self._mote.config.mote) and self._can_store(page.name)
+        has_share = has_share and self.hearsay.may_store(terms)
         if has_share and self.order.take_turn(page.name, terms.before, early, state.pages.visits):
             can_seal, stake.has_list = bool(terms.forecast.can_seal), bool(terms.has_list)
             with suppress(OSError, NoRoom):
@@ -473,6 +474,8 @@ class Stakes:
         stake.outcome, stake.is_closed = outcome, True
         self._note_twins(stake, outcome.twins)
         self.failures = 0 if outcome.is_sealed else self.failures + 1
+        if outcome.is_sealed:
+            self.hearsay.note_sealed(stake.told)
         if (
             outcome.is_sealed
             and outcome.name not in mote.state.pages.recent

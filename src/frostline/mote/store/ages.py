@@ -11,13 +11,13 @@ independent measures both show (journal/what-may-free-room.md).
 A visit to another mote counts too, less exactly. Time in which the mote was off counts once two visits and
 the clock agree on it.
 
-Under a load over k the count is too high, and only the clock and the length of the window are left to protect
-a page. Two more rules cover a fault in either (journal/unfetched-pages.md):
+Two more faults can make a page seem old, and the mote can see neither. So if the drone is late, the page
+stays, and new pages wait once the flash is full (journal/unfetched-pages.md):
 
-- A clock that two visits have found to run fast counts only at the rate that they measured.
-- From a restart on, a mote may have lost a longer window in a rollback. Such a load then pushes out no page
-  until the longest possible window has passed. That ends when the drone meets the mote, or the round tells
-  of a visit to another mote that has the same window.
+- A restart may have been a rollback to before a longer window. Pages that were stored since then are kept for
+  the longest possible window, until the drone or the round has told the mote that its own is right.
+- Under a load over k the count is too high, and the clock may be fast. Such a load pushes out no page that
+  came after the last visit. A clock that two visits have found fast counts only at their rate.
 """
 
 from contextlib import suppress
@@ -36,7 +36,6 @@ _OVER_K_SHARE = 32  # of a page's age, by which the count may be ahead of the cl
 _OVER_K_S = 2 * HOUR_S  # likewise, since readings come in bursts and are counted a round at a time
 _VISITS_MAX = 4  # a third of a window apart, so that one is from before it
 _HEARSAY_S = 2 * HOUR_S  # within which the round tells of a visit, if at all (mote/pages/hearsay.py)
-_WINDOW_TAGS = 251  # seconds, within which the time that is told of a visit shows the visited mote's window
 _LAST_FIELDS = 3
 _VISIT_FIELDS = 5
 _EARNED_WRAPS = 1 << 29  # the count runs on for ever, and only differences of it matter
@@ -63,6 +62,10 @@ def _segments_so_far(stream: Stream) -> int:
     return stream.segments[-1].number + 1 if stream.segments else 0
 
 
+def _newest(stream: Stream) -> int:
+    return max(_segments_so_far(stream) - 1, 0)
+
+
 class Ages:
     """Works out how old the mote's pages are proved to be, as of the last call to `advance`.
 
@@ -78,9 +81,8 @@ class Ages:
         self._visited_s = 0  # the earliest true time of the last visit
         self._visited_earned = 0  # by then
         self._visits: list[_Visit] = []
-        self._old_until = (
-            0  # the number of the first segment that was not old, when the window was last known
-        )
+        # The first segment that may have pages which were stored while the mote doubted its window.
+        self._sure_until = 0
         pages.note = _earned_in(note, pages.end) | _IS_EARNED
         with suppress(Malformed):
             self._recall([to_signed(field) for field in unpack_integers(saved)])
@@ -91,11 +93,13 @@ class Ages:
         A visit is dropped if it counts more segments than the log of pages now has, as after a loss of
         blocks.
         """
+        if len(fields) >= _LAST_FIELDS:  # an earlier release was always sure
+            newest = _newest(self._pages)
+            self._sure_until = min(-1 - fields[2], newest) if fields[2] < 0 else newest
         for at in range(_LAST_FIELDS, len(fields) - _VISIT_FIELDS + 1, _VISIT_FIELDS):
             one = _Visit(fields[at], fields[at + 1], fields[at + 2], fields[at + 3])
             if one.pages <= _segments_so_far(self._pages):
                 self._visited_s, self._visited_earned = fields[:2]
-                self._old_until = -fields[2] if 0 <= -fields[2] < _segments_so_far(self._pages) else 0
                 self._visits = self._visits[1 - _VISITS_MAX :] + [one]
 
     def pack(self) -> bytes:
@@ -103,7 +107,10 @@ class Ages:
 
         The third field is negative, since format 9 had a count there.
         """
-        fields = [self._visited_s, self._visited_earned, -self._old_until] if self._visits else []
+        if self.knows_window:
+            self._sure_until = _newest(self._pages)
+        fields = [self._visited_s, self._visited_earned, -1 - self._sure_until]
+        fields = fields if self._visits or self._sure_until else []
         for one in self._visits:
             fields += [one.true_s, one.hardware_s, one.stream_s, one.pages, 0]
         return pack_integers([to_unsigned(field) for field in fields])
@@ -125,19 +132,7 @@ class Ages:
         self._visits, self._visited_s = visits, earliest_s
         self._visited_earned = self._pages.note % _EARNED_WRAPS
 
-    def tagged(self, true_s: int) -> int:
-        """The time to tell of a visit at `true_s`, or 0 for none. It is up to four minutes earlier, so that
-        its remainder shows this mote's window. A remainder of 0 shows none.
-        """
-        tag = self._window_tag() if self.knows_window else 0
-        return max(true_s - (true_s - tag) % _WINDOW_TAGS, 0)
-
-    def _window_tag(self) -> int:
-        return 1 + self._room.kept_s // HOUR_S % (_WINDOW_TAGS - 1)
-
     def hear_of_visit(self, true_s: int, hardware_s: int) -> None:
-        if true_s % _WINDOW_TAGS == self._window_tag():
-            self.knows_window = True
         if true_s <= LAST_S and not 0 <= self._visited_s - true_s < _HEARSAY_S:
             self.note_visit(true_s, true_s + _HEARSAY_S, hardware_s)
 
@@ -156,11 +151,6 @@ class Ages:
             first = _Visit(self._visited_s - ago_s, 0, self.now_s - ago_s, pages)
             self._visits = [first] + [one for one in self._visits if one.pages > pages][1 - _VISITS_MAX :]
 
-    def note_old(self) -> None:
-        """Record which pages have left the window, if the mote is sure of that window."""
-        if self.knows_window and (old := self.old()):
-            self._old_until = old[-1].number + 1
-
     def note_fresh(self, readings: int) -> None:
         earned = readings * self._room.hour_count // self._room.readings_per_hour
         self._pages.note = (self._pages.note + earned) % _EARNED_WRAPS | _IS_EARNED
@@ -176,16 +166,18 @@ class Ages:
     def _earned_by(self, segment: Segment) -> int:
         return _earned_in(segment.note, self._pages.start_of(segment))
 
-    def _awaits_drone(self, following: Segment) -> bool:
-        """Whether the pages before the segment `following` must stay, although they seem to have left the
-        window.
+    def _have_left(self, following: Segment) -> bool:
+        """Whether the pages before the segment `following` have surely left the window.
 
-        They must if the mote may have lost a longer window, and the load has been over k since. Pages that
-        were old while the mote knew its window may go, since no later change can have brought them back.
+        If a rollback has undone a longer window, the flight that brought that window has fetched all that the
+        mote had stored while it was sure of the shorter one.
         """
-        if self.knows_window or following.number <= self._old_until:
+        room = self._room
+        is_sure = self.knows_window or following.number <= self._sure_until
+        if self.opened_s(following) <= (room.kept_s if is_sure else max(room.kept_s, room.longest_kept_s)):
             return False
-        return self._by_clock_s(following) <= self._room.longest_kept_s and self._is_over_k_since(following)
+        is_late = self._visits and not self._counted_s(self._earned_by(following), self._visited_earned)
+        return not (is_late and self._is_over_k_since(following))
 
     def of_a_page(self, by_clock_s: int, earned: int, next_visit: _Visit | None = None) -> int:
         """A page's proved age in seconds: the lower of `by_clock_s`, its age by the mote's clock, and the
@@ -247,6 +239,6 @@ class Ages:
         """
         segments = self._pages.segments
         for at in range(1, len(segments)):
-            if self.opened_s(segments[at]) <= self._room.kept_s or self._awaits_drone(segments[at]):
+            if not self._have_left(segments[at]):
                 return segments[: at - 1]
         return segments[:-1]

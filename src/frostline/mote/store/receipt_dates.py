@@ -26,10 +26,11 @@ _SET_BACK_S = HOUR_S // 4  # of the wall time, which the margin of the window al
 class ReceiptDates:
     """Writes the dates of a source's receipts, and finds those that have lapsed.
 
-    `down_s` is the length of the outage before this boot. Any call may raise `OSError`.
+    `down_s` is the length of the outage before this boot, and `doubted_until` is what the method of that name
+    last gave. Any call may raise `OSError`.
     """
 
-    def __init__(self, store: Store, pages: Pages, clock: Clock, down_s: float) -> None:
+    def __init__(self, store: Store, pages: Pages, clock: Clock, down_s: float, doubted_until: int) -> None:
         self._store = store
         self._pages = pages
         self._clock = clock
@@ -38,20 +39,28 @@ class ReceiptDates:
         self._since_wall_s = self._newest_wall_s
         self._is_read = False  # the log, up to the first date that has not lapsed
         self._due_s = self._due_wall_s = -1.0  # that date, if there is one
-        self._doubted_until = store.pages.end * clock.is_in_doubt
+        self._doubted_until = min(doubted_until, store.pages.end) * clock.is_in_doubt
         self._breaks, self._trusts_from_s = clock.breaks, 0.0  # as last seen, and when the last had settled
 
     def note_doubt(self) -> None:
         """Note that the clock may have lost time since the last receipt."""
         self._doubted_until = self._store.pages.end
 
+    def doubted_until(self) -> int:
+        """The position before which the receipts may be older than the clock shows, while that is in doubt.
+
+        The mote saves it with that doubt, so that a restart which loses no time ends no hold.
+        """
+        clock = self._clock
+        lost_s = self._newest_wall_s - self._newest_s - (clock.wall_s - clock.monotonic_s)
+        return self._store.pages.end if lost_s > _SET_BACK_S else self._doubted_until
+
     def is_in_doubt(self, position: int) -> bool:
         """Whether the receipt at `position` may be older than the clock shows. -1 stands for no receipt."""
         clock = self._clock
         if position < 0:
             return False
-        lost_s = self._newest_wall_s - self._newest_s - (clock.wall_s - clock.monotonic_s)
-        if clock.is_in_doubt and (position < self._doubted_until or lost_s > _SET_BACK_S):
+        if clock.is_in_doubt and position < self.doubted_until():
             return True
         if self._due_s >= 0:
             return self._is_too_old(clock.wall_s - self._due_wall_s)

@@ -48,6 +48,7 @@ RECEIPTS = 18  # where a source's receipts for held readings begin, while it has
 CLOCK_LEAD = 19  # of a daemon's clock on its uptime
 VISIT_NAME = 20  # of the drone's last visit
 RIGHTED = 21  # when a real drone last found the clock wrong
+HELD_NEWS = 22  # what the mote must tell, and has heard, of pages that may be held (held_news.py)
 GROUPS = 24  # of motes, to which this one belongs (formats/census.py)
 SIZING = 25  # the settings that a drone has raised (mote/resizing.py)
 KEYS_IN_DOUBT = 31  # set while a segment that cannot be read may have newer keys

@@ -318,7 +318,6 @@ class Store:
         if self.pages.needs_segment(record_bytes):
             if self._page_segments_left() <= 0:
                 raise NoRoom
-            self.ages.note_old()
             self.registers.update(registers.VISITS, self.ages.pack())  # it may name lost segments
         self._make_room(self.pages, record_bytes, now_s)
 
@@ -421,12 +420,12 @@ class Store:
         not make up for a heavy one since.
         """
         pages, most = self.pages, 0
+        old = len(self.ages.old())
         for at, one in enumerate(pages.segments):
             start = pages.start_of(pages.segments[-1]) - (len(pages.segments) - 1 - at) * pages.segment_bytes
-            most = max(
-                most,
-                self._excess(self._unexcused(self._bytes_between(start, pages.end)), self.ages.opened_s(one)),
-            )
+            age_s = self.ages.opened_s(one)
+            age_s = min(age_s, self.room.kept_s) if at > old else age_s  # it may be waiting for the drone
+            most = max(most, self._excess(self._unexcused(self._bytes_between(start, pages.end)), age_s))
         return most
 
     def _excess_of_peers(self) -> int:
