@@ -12,7 +12,7 @@ from frostline.device.coprocessor.orders import pack_order, pack_outcome
 from frostline.formats.survey import HOUR_S
 from frostline.mote.link.timed_orders import Outcome, Receive, TimedOrder, Transmit
 from frostline.mote.mote import Mote
-from frostline.mote.pages import context, rounds
+from frostline.mote.pages import context, ram
 from frostline.sim.simulator import Simulator
 from frostline.sim.timed_air import TimedAir
 from tests.support.ram_tables import held_by_waves
@@ -72,7 +72,7 @@ def test_a_train_fits_beside_what_the_waves_hold(tmp_path: Path, monkeypatch) ->
             held.append(held_by_waves(mote) + sum(len(heard.frame) for heard in result.heard))
         handle_radio(mote, result, clock_s)
 
-    for module in context, rounds:
+    for module in context, ram:
         monkeypatch.setattr(module, "HELD_BYTES_MAX", room)
     monkeypatch.setattr(Mote, "handle_radio", checking)
     for motes, hours in (120, 1.5), (200, 1):  # a mote gives one reading an hour at most

@@ -4,13 +4,26 @@ from random import Random
 
 import pytest
 
-from frostline.formats.cargo import CARGO_BYTES, weight_of
+from frostline.formats.cargo import CARGO_BYTES, reading_in, weight_of
 from frostline.formats.hops import CAR_BYTES, FIRST_CAR, NO_ROOM
 from frostline.formats.limits import HOUR_S
+from frostline.formats.marks import HERE
 from frostline.formats.waves import Offer
 from frostline.mote.pages.context import HELD_BYTES_MAX
-from frostline.mote.pages.courier import AWAKE_S, Transfer
-from tests.support.scripted_round import FORECAST, PARENT, changed, joined, serve
+from frostline.mote.pages.courier import ASLEEP_S, AWAKE_S, Transfer
+from tests.support.mote_host import MoteHost
+from tests.support.scripted_round import (
+    CHILD,
+    FORECAST,
+    PARENT,
+    changed,
+    joined,
+    offer_for,
+    report_for,
+    report_of,
+    serve,
+    tell,
+)
 from tests.support.small_mesh import small_mesh
 from tests.support.stages import branch_of
 
@@ -20,9 +33,9 @@ FRAGMENTS = 32
 class Link:
     """Mote 0 sends a long message to mote 1, of whose RAM only `free_bytes` are free."""
 
-    def __init__(self, folder, free_bytes, is_fading=0, loss=0.0, seed=1):
-        radio = {"neighbours": 5, "loss": loss, "model": "cc2420"}
-        self.run = run = small_mesh(folder, motes=6, k=6, quorum=4, holders=3, radio=radio, seed=seed)
+    def __init__(self, folder, free_bytes, is_fading=0):
+        radio = {"neighbours": 5, "loss": 0.0, "model": "cc2420"}
+        self.run = run = small_mesh(folder, motes=6, k=6, quorum=4, holders=3, radio=radio)
         run.run_until(0.2)
         self.sender, self.receiver = sender, receiver = run.mesh.cores[0].rounds, run.mesh.cores[1].rounds
         sender._courier.ways.take_forecast(changed(FORECAST.copy(), is_fading=is_fading))
@@ -60,6 +73,46 @@ def test_a_receiver_that_drops_what_it_took_and_never_says_so_does_not_drain_its
     link.receiver._make_room = lambda: courier.arrivals.messages.clear()
     link.run.run_until(0.3)
     assert link.message not in link.arrived and FRAGMENTS < link.spent() < 450
+
+
+@pytest.mark.slow
+def test_in_calm_weather_a_lost_answer_is_soon_asked_for_again(tmp_path):
+    link = Link(tmp_path, 30_000)
+    courier, answers_s = link.sender._courier, []
+    take_answer = courier._take_answer
+
+    def lose_the_first(*answer):
+        answers_s.append(courier.timers.now_s)
+        if len(answers_s) > 1:
+            take_answer(*answer)
+
+    courier._take_answer = lose_the_first
+    link.run.run_until(0.25)
+    assert link.arrived == [link.message] and answers_s[1] - answers_s[0] < 4
+
+
+def test_a_reading_that_came_back_in_a_whole_batch_is_not_kept_twice():
+    host = MoteHost()
+    host.offer()
+    host.offer()
+    joined(host)
+    first, second = report_of(host).cargo
+    offer = offer_for(host, [reading_in(first)])
+    offer.terms.batches, offer.has_more = 2, 1
+    tell(host, PARENT, offer)
+    assert branch_of(host.mote)._lifted == [second]
+
+
+def test_a_sibling_waits_out_two_lost_calls_to_a_child_that_shares_its_trains():
+    """Otherwise each would need trains of its own for the rest of the page."""
+    host = joined()
+    branch = branch_of(host.mote)
+    tell(host, CHILD, report_for(branch.wave, 2, [CHILD], HERE))
+    offer = offer_for(host)
+    (child,) = branch.children()
+    child.takes_batches = True
+    tell(host, PARENT, offer)
+    assert child.waiting_frames() and child.keeps_up(branch._mote.now_s() + 2 * ASLEEP_S)
 
 
 def with_an_earlier_page(page_bytes, is_moving):

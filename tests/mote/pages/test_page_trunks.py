@@ -125,6 +125,22 @@ def test_a_line_of_relays_seals_on_abridged_batches_or_asks_for_whole_ones(monke
     assert any(one._has_refused for one in branches) is not has_room
 
 
+@pytest.mark.slow
+def test_a_batch_is_abridged_if_there_is_ram_for_what_is_left_of_it(monkeypatch):
+    take, kinds = Branch._take_batches, set()
+
+    def take_batches(self, page, offer):
+        kinds.add((self.wave.depth > 1, offer.is_abridged))
+        take(self, page, offer)
+        self._courier.free_bytes = lambda _: len(page.batches[0])
+
+    mesh, rng = mesh_of(30, lambda a, b: abs(a - b) == 1), Random(1)
+    monkeypatch.setattr(Branch, "_take_batches", take_batches)
+    readings = {host.offer(rng.randbytes(64)) for host in mesh.hosts}
+    mesh.wait(PERIOD_MAX_S)
+    assert readings <= mesh.sealed() and (True, 1) in kinds
+
+
 def test_a_link_that_was_lucky_in_discovery_is_found_out_by_the_calls_of_one_page():
     lucky, good = LinkEstimator(0), LinkEstimator(0)
     for link, misses in (lucky, [5] * 8), (good, [0, 1] * 4):

@@ -24,8 +24,8 @@ REPORT_EVERY_S: Final = 60  # while a mote is waited for, to show that it lives
 _RECALL_S: Final = REPORT_EVERY_S + 25  # after which it is called to the wave again
 SILENCE_S: Final = REPORT_EVERY_S + 120  # after which it is not waited for. Most flickers end by then
 RELAYED_MIN: Final = 10  # motes, for a relay to wait long for the outcome
-_STALLED_S: Final = 8  # after which a batch holds up no sibling
-_BUSY_STALLED_S: Final = 25  # since a child that falls out of step needs trains of its own
+# After which a batch holds up no sibling. A child that falls out of step needs trains of its own.
+_STALLED_S: Final = 25
 _CROWD_TRIES: Final = 10
 WANTS_MAX: Final = 520  # ids. A branch that wants so many takes the whole page, so the rest need no names
 _ECHOES_MAX: Final = 48  # reports of the parent's. A later one echoes what that one did
@@ -309,8 +309,7 @@ class Child:
         self._offers, self._has_terms = self._offers + 1, True
         if awaits_report:
             self._await()
-            is_patient = self._mote.is_busy and self._courier.is_calm()
-            self._stalls_s = self._mote.now_s() + (_BUSY_STALLED_S if is_patient else _STALLED_S)
+            self._stalls_s = self._mote.now_s() + _STALLED_S
         data, offer.data = offer.data, b""
         self._transfer = Transfer(
             self._courier,
@@ -378,10 +377,10 @@ class Child:
         data = shared if is_sharer else self.next_batches(page)
         count = -(-len(data) // len(page.batches[0]))
         offer.batch, offer.data = self.batches + 1, data
-        if self.kept and data and not is_sharer and len(data) <= self._room(len(data)):
+        if self.kept and data and not is_sharer:
             batches = page.batches[self.batches : self.batches + count]
             shorter = abridged(self._mote.config.mesh_key, batches, self.kept)
-            if len(shorter) < len(data):
+            if len(shorter) < len(data) and len(shorter) <= self._courier.free_bytes(len(shorter)):
                 offer.data, offer.is_abridged = shorter, 1
         self.batches += count
         self.wants = []

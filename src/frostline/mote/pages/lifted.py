@@ -10,7 +10,7 @@ A *batch* is a group of a page's readings that are coded together.
 from typing import Final
 
 from frostline.coding.primitives import crc32
-from frostline.formats.batch import Layout
+from frostline.formats.batch import Layout, bodies_of
 from frostline.formats.cargo import body_in
 from frostline.formats.hops import DIGEST_BYTES, digest_of
 
@@ -44,6 +44,12 @@ def abridged(mesh_key: bytes, batches: list[bytes], keys: list[bytes]) -> bytes:
                 readings.append(batch[starts[at] : starts[at + 1]])
         parts += [batch[: starts[0]], bytes(bits)] + readings + [batch[starts[-1] :]]
     return b"".join(parts)
+
+
+def not_in(batches: list[bytes], lifted: list[bytes]) -> list[bytes]:
+    """Those of the `lifted` readings that are in none of these `batches`."""
+    keys = {key_of(body) for batch in batches for body in bodies_of(batch)}
+    return [one for one in lifted if key_of(body_in(one)) not in keys]
 
 
 def restored(mesh_key: bytes, data: bytes, sizes: list[int], lifted: list[bytes]) -> bytes:
