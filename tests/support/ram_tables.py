@@ -31,7 +31,7 @@ from frostline.mote.link_layers.csl.timing import REPLY_WAITS
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.mote.mote import Mote
 from frostline.mote.openings import LATEST, SORTIES_MAX
-from frostline.mote.pages import branch, courier, resends, rounds, scouts, search, stakes, ways
+from frostline.mote.pages import branch, courier, pace, resends, rounds, scouts, search, stakes, ways
 from frostline.mote.pages.callers import ASKED_MAX
 from frostline.mote.pages.context import HELD_BYTES_MAX
 from frostline.mote.refill import asking
@@ -293,6 +293,7 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
         "Ways._lists": SmallTable(ways._LISTS_MAX, 16 + ways.LINKS_MAX * (16 + 7)),
         "Ways._vias": SmallTable(ways._LISTS_MAX, 16 + ways.LINKS_MAX),
         "Ways.silent": SmallTable(ways._LISTS_MAX, 16),
+        "Pace.stragglers": SmallTable(pace.STRAGGLERS_MAX, 16),
         "Stakes._stakes": SmallTable(
             stakes._STAKES_MAX, 56 + 2 * 30 + 16 + 64 + 17 + 40 + 2 * 16 + 16 * TWINS_MAX
         ),

@@ -11,7 +11,8 @@ from frostline.csv_files import rows_of
 from frostline.formats.board import Board
 from frostline.formats.csl import CHANNELS_USED, read_call
 from frostline.formats.waves import CERTAIN, Forecast, Wave
-from frostline.mote.link_layers.csl.channels import AWAKE, phase_of
+from frostline.mote.link.orders import LAP_SLOTS
+from frostline.mote.link_layers.csl.channels import AWAKE, phase_of, with_meetings
 from frostline.mote.link_layers.csl.timing import STANDBY, STANDBY_PERIOD, period_of
 from frostline.mote.pages.flood import Flood
 from frostline.mote.pages.pace import Pace
@@ -44,6 +45,19 @@ def test_every_meeting_is_sampled_and_on_standby_nothing_else_but_for_the_drone(
             for tick in range(phase_of(channel) % period_of(its), STANDBY_PERIOD, period_of(its))
         }
         assert taken == owed if level == STANDBY else taken >= owed
+
+
+def test_dense_meetings_leave_each_other_four_samples_in_a_lap(rng) -> None:
+    for _ in range(200):
+        meetings = bytes(rng.randint(AWAKE - 1, STANDBY + 1) for _ in range(CHANNELS_USED))
+        channels, slots = with_meetings((0,), (0,), meetings, STANDBY_PERIOD)
+        taken = {
+            slot * STANDBY_PERIOD // LAP_SLOTS: channel for slot, channel in zip(slots, channels, strict=True)
+        }
+        for channel, level in enumerate(meetings):
+            period = period_of(min(max(level, AWAKE + 1), STANDBY))
+            owed = range(phase_of(channel) % period, STANDBY_PERIOD, period) if level <= STANDBY else []
+            assert all(taken[tick] == channel for tick in owed)
 
 
 @pytest.mark.slow

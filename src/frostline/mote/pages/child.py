@@ -81,6 +81,7 @@ class Child:
         self._offers = 0
         self.more_is_coming = False  # to its parent, and so perhaps more of the pieces that it wants
         self._knows_outcome = False
+        self.is_being_served = self._is_promised_more = False  # by the last offer that came, and that went
         self._transfer: Transfer | None = None
         self._referral: Transfer | None = None  # once it has been told to look for another parent
         self._await()
@@ -122,6 +123,9 @@ class Child:
         its offers.
         """
         return not self._knows_outcome and (not self._has_more or self._offers > 1)
+
+    def has_terms(self) -> bool:
+        return self._has_terms
 
     def keeps_up(self, now_s: int) -> bool:
         return self.is_ready and not (self._transfer and now_s >= self._stalls_s)
@@ -306,7 +310,9 @@ class Child:
         return offer
 
     def _send(self, offer: Offer, awaits_report: bool, is_batch: bool = False) -> None:
-        self._offers, self._has_terms = self._offers + 1, True
+        if not self._offers and offer.echo < 2:  # a first report has no readings
+            self._mote.pace.note_straggler(self.id)
+        self._offers, self._has_terms, self._is_promised_more = self._offers + 1, True, bool(offer.has_more)
         if awaits_report:
             self._await()
             self._stalls_s = self._mote.now_s() + _STALLED_S
@@ -417,7 +423,7 @@ class Child:
 
     def _on_end(self, has_arrived: bool) -> None:
         self._transfer = None
-        self.is_ready = has_arrived
+        self.is_ready, self.is_being_served = has_arrived, has_arrived and self._is_promised_more
         self._on_sent()
 
     def stop(self) -> None:

@@ -3,7 +3,8 @@
 In any other round a mote listens for anybody, so that it is ready to relay. In a quiet round it goes on
 standby once the flood has passed. It then listens only for a parent or child from which it expects a call, on
 the channel that the two have agreed. Both ends work out how often from what they have told each other. If
-they differ, the caller falls back on the standby samples. journal/quiet-turns.md has the reasons.
+they differ, the caller falls back on the standby samples. journal/quiet-turns.md and
+journal/the-long-tail.md have the reasons.
 
 The leader's *flood* builds the round's tree. On *standby* a radio listens as seldom as it can.
 """
@@ -11,39 +12,48 @@ The leader's *flood* builds the round's tree. On *standby* a radio listens as se
 from typing import Final
 
 from frostline.mote.pages.branch import Branch
-from frostline.mote.pages.courier import ASLEEP_S
+from frostline.mote.pages.courier import ASLEEP_S, AWAKE_S
 
-# All are seconds between samples.
-_REPORT_S: Final = 2.0  # for a report that is waited for
-_LATE_REPORT_S: Final = 4.0  # for one that is not, from a branch of at least
-_LATE_MOTES: Final = 10
-# For an offer, to a branch of over a ninth of a quorum, and so on. A way through the tree has few small ones.
-_OFFER_S: Final = (9, 1.0), (30, 2.0), (200, 4.0)
-
-
-def _offer_s(motes: int, quorum: int) -> float:
-    for share, period_s in _OFFER_S:
-        if share * motes > quorum:
-            return period_s
-    return ASLEEP_S
+# All are seconds between samples. A link is sampled the more often the more motes wait for it, which costs
+# little, since few branches are large and a way through the tree has few small ones.
+_BY_MOTES_S: Final = (100, AWAKE_S), (30, 1.0), (10, 2.0), (3, 4.0), (0, ASLEEP_S)
+_READINGS_S: Final = (
+    1.0  # for a report that the page waits for. The parent may not know the branch's size yet
+)
+_VOTES_S: Final = 2.0  # for one that comes after the page. The wait is doubled if it is not expected
+_SERVED_S: Final = 0.25  # between offers, since a train for several children is announced six samples ahead
+_LATE_MOTES: Final = 10  # a smaller branch sends a report that is not expected to a standby sample
 
 
-def add_meetings(
-    branch: Branch, quorum: int, now_s: int, awaited: dict[int, float], partners: dict[int, float]
-) -> None:
+def _offer_s(motes: int, is_being_served: bool) -> float:
+    """How often a branch of so many `motes` listens for its parent's next offer."""
+    return (
+        _SERVED_S if is_being_served else min([period_s for least, period_s in _BY_MOTES_S if motes >= least])
+    )
+
+
+def _report_s(motes: int, is_expected: bool, has_terms: bool) -> float:
+    """How often a parent listens for the next report of a branch of so many `motes`, or 0 if it does not."""
+    if is_expected:
+        return _VOTES_S if has_terms else _READINGS_S
+    if motes < _LATE_MOTES:
+        return 0.0
+    return 2 * _VOTES_S if has_terms else max(_offer_s(motes, False), _READINGS_S)
+
+
+def add_meetings(branch: Branch, now_s: int, awaited: dict[int, float], partners: dict[int, float]) -> None:
     """Add how often the mote listens for each neighbour in this tree, and how often each listens for it."""
-    is_over = branch.is_over()
+    is_over, motes = branch.is_over(), branch.told_motes
     for child in branch.children():
-        if child.next_look_s(now_s):
-            awaited[child.id] = _REPORT_S
-        elif child.motes() >= _LATE_MOTES and not is_over:
-            awaited[child.id] = _LATE_REPORT_S
-        partners[child.id] = _offer_s(child.motes(), quorum) if child.awaits_offer() else ASLEEP_S
-    if not branch.is_late():
-        partners[branch.parent] = _REPORT_S
-    elif branch.motes() >= _LATE_MOTES:
-        partners[branch.parent] = _LATE_REPORT_S
+        is_expected = child.next_look_s(now_s) > 0
+        period_s = _report_s(child.motes(), is_expected, child.has_terms())
+        if period_s and (is_expected or not is_over):
+            awaited[child.id] = period_s
+        is_listening = child.awaits_offer() or child.is_being_served
+        partners[child.id] = _offer_s(child.motes(), child.is_being_served) if is_listening else ASLEEP_S
+    if period_s := _report_s(motes, not branch.is_late(), branch.terms is not None):
+        partners[branch.parent] = period_s
     if branch.awaits_offer() and (branch.terms or not branch.is_busy):
-        awaited[branch.parent] = _offer_s(branch.motes(), quorum)
+        awaited[branch.parent] = _offer_s(motes, branch.is_being_served())
     elif branch.is_busy or branch.is_reporting() or (branch.has_source() and not is_over):
         awaited[branch.parent] = ASLEEP_S

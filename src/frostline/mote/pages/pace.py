@@ -22,6 +22,7 @@ _QUIET_MIN_S: Final = 10 * 60  # and at least so long, since a busy small site h
 _HEAVY_PERCENT: Final = 200  # of k, above which the period shrinks
 _STILL_HEAVY_PERCENT: Final = 150  # of k, above which a period that has shrunk stays short
 _CHANCE_READINGS: Final = 8  # by which a small survey's turn may exceed that by chance
+STRAGGLERS_MAX: Final = 8
 _SPREAD_MINUTES: Final = 2  # between the quartiles of the readings' ages. Less is loggers that read at once
 
 
@@ -48,6 +49,7 @@ class Pace:
     ) -> None:
         self.joined_s = -1  # when the mote joined the last turn, or -1 if it has joined none in this boot
         self.elapsed_s = 0  # from the turn before that one, or 0 if the mote does not know
+        self.stragglers: list[int] = []  # children that have missed the last page (flood.py)
         self._paid_s = 0  # when the turns so far would have ended, at the shortest period
         self._shortest_s = min(_SUSTAINED_CROSSINGS * crossing_s, usual_s)
         self._asked_s = -usual_s  # when the mote last joined a turn that a source had started
@@ -67,6 +69,11 @@ class Pace:
         self.joined_s, self._asked_s = now_s, now_s if is_asked else self._asked_s
         owed_s = min(max(self._paid_s - now_s, 0), _BURST_TURNS * self._shortest_s)
         self._paid_s = now_s + owed_s + self._shortest_s
+
+    def note_straggler(self, child: int) -> None:
+        """Record that the report of `child` came too late for a page, so that the next flood calls it soon."""
+        if child not in self.stragglers:
+            self.stragglers = self.stragglers[1 - STRAGGLERS_MAX :] + [child]
 
     def earliest_s(self, forecast: "Forecast", is_urgent: bool) -> int:
         """The earliest time at which a source may start an unscheduled round."""

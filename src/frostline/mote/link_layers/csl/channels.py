@@ -95,14 +95,17 @@ def with_meetings(
 ) -> tuple[tuple[int, ...], tuple[int, ...]]:
     """Add samples of the meeting channels to a lap's `channels` and `slots`, and return the two again.
 
-    `meetings` gives the level at which each channel is to be sampled.
+    `meetings` gives the level at which each channel is to be sampled. At over four samples in a lap, two
+    channels may want one slot. It goes to the one that would have it at the slower level, so that no
+    neighbour is shut out.
     """
     by_slot, slot = dict(zip(slots, channels)), ticks_a_lap // LAP_SLOTS
-    for channel, level in enumerate(meetings):
-        if level <= STANDBY:
-            period = period_of(level)
-            for place in range(phase_of(channel) % period // slot, LAP_SLOTS, period // slot):
-                by_slot[place] = channel
+    for level in range(min(meetings), STANDBY + 1):
+        period = period_of(level)
+        for channel in _EACH:
+            if meetings[channel] <= level:
+                for place in range(phase_of(channel) % period // slot, LAP_SLOTS, period // slot):
+                    by_slot[place] = channel
     slots = tuple(sorted(by_slot))
     return tuple([by_slot[place] for place in slots]), slots
 
