@@ -22,7 +22,7 @@ _READINGS_S: Final = (
 )
 _VOTES_S: Final = 2.0  # for one that comes after the page. The wait is doubled if it is not expected
 _SERVED_S: Final = 0.25  # between offers, since a train for several children is announced six samples ahead
-_LATE_MOTES: Final = 10  # a smaller branch sends a report that is not expected to a standby sample
+_LATE_MOTES: Final = 10  # a smaller branch's unexpected report seldom comes, so it is listened for least
 
 
 def _offer_s(motes: int, is_being_served: bool) -> float:
@@ -37,7 +37,7 @@ def _report_s(motes: int, is_expected: bool, has_terms: bool) -> float:
     if is_expected:
         return _VOTES_S if has_terms else _READINGS_S
     if motes < _LATE_MOTES:
-        return 0.0
+        return ASLEEP_S * (not has_terms)
     return 2 * _VOTES_S if has_terms else max(_offer_s(motes, False), _READINGS_S)
 
 
@@ -53,7 +53,7 @@ def add_meetings(branch: Branch, now_s: int, awaited: dict[int, float], partners
         partners[child.id] = _offer_s(child.motes(), child.is_being_served) if is_listening else ASLEEP_S
     if period_s := _report_s(motes, not branch.is_late(), branch.terms is not None):
         partners[branch.parent] = period_s
-    if branch.awaits_offer() and (branch.terms or not branch.is_busy):
+    if branch.awaits_offer() and (branch.terms or branch.is_late() or not branch.is_busy):
         awaited[branch.parent] = _offer_s(motes, branch.is_being_served())
     elif branch.is_busy or branch.is_reporting() or (branch.has_source() and not is_over):
         awaited[branch.parent] = ASLEEP_S
