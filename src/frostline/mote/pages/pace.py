@@ -71,7 +71,7 @@ class Pace:
         self._paid_s = now_s + owed_s + self._shortest_s
 
     def note_straggler(self, child: int) -> None:
-        """Record that the report of `child` came too late for a page, so that the next flood calls it soon."""
+        """Record that the report of `child` missed a page, so that the next flood calls it soon."""
         if child not in self.stragglers:
             self.stragglers = self.stragglers[1 - STRAGGLERS_MAX :] + [child]
 
