@@ -7,11 +7,12 @@ import pytest
 from frostline.formats.hops import is_hop
 from frostline.formats.limits import HOUR_S
 from frostline.formats.survey import Survey
+from frostline.formats.waves import Terms, Wave
 from frostline.mote.events import RoundJoined, RoundStarted
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from tests.support.mote import page_links
 from tests.support.mote.page_links import Seven
-from tests.support.mote_host import PAYLOAD
+from tests.support.mote_host import PAYLOAD, MoteHost
 
 pytestmark = pytest.mark.slow
 
@@ -116,3 +117,32 @@ def test_a_nearly_deaf_mote_costs_the_others_no_turn(mesh, seed):
         readings = {host.offer() for host in others}
         mesh.wait(27 * 60 + 3 * 74 + 120)
         assert readings <= mesh.sealed()
+
+
+def test_the_first_heir_gives_a_page_its_usual_time_though_the_next_turn_is_brought_forward(mesh):
+    heir = next(host for host in mesh.hosts if timetable(host)._rank == 0)
+    heir.call("handle_timer")
+    rounds, mote = heir.mote.rounds, heir.mote.rounds._mote
+    wave = Wave(bytes(7), timetable(heir).turn + 1, 0, 0, timetable(heir).forecast)
+    wave.depth, wave.due_in_s = 1, mote.period_s
+    terms = Terms(wave.forecast)
+    terms.heirs, terms.batches, terms.sooner_s = [heir.config.mote], 1, mote.sooner_s
+    rounds._timetable.follow(wave)
+    rounds._timetable.take_terms(wave, terms, True)
+    heir.call("handle_timer")
+    led = heir.mote.telemetry.count(RoundStarted)
+    heir.wait(mote.period_s - mote.sooner_s - 10)
+    assert heir.mote.telemetry.count(RoundStarted) == led
+    heir.wait(20)
+    assert heir.mote.telemetry.count(RoundStarted) == led + 1
+
+
+def test_a_mote_that_is_switched_on_is_called_into_the_round_of_the_few_that_are_on(monkeypatch):
+    survey = Survey("twelve", MOTES, 30, DEFAULT_PROTOCOL, bytes(32), chosen_quorum=5, holders=3)
+    monkeypatch.setattr(page_links, "SURVEY", survey)
+    mesh = Seven(range(2))
+    mesh.wait(HOUR_S)
+    until_due(mesh, mesh.hosts[0], 60)
+    mesh.hosts.append(MoteHost(None, mesh.now_s, survey.config_of(2), DEFAULT_PROTOCOL))
+    mesh.wait(20 * 60)
+    assert timetable(mesh.hosts[2]).turn == timetable(mesh.hosts[0]).turn > 1
