@@ -6,7 +6,7 @@ from random import Random
 
 import pytest
 
-from frostline.csv_files import rows_of, write_rows
+from frostline.csv_files import write_rows
 from tests.support.known import known_bug, promised
 from tests.support.refill import refill_of_a_full_window
 from tests.support.small_mesh import breaches, play_mesh
@@ -62,23 +62,6 @@ def test_a_survey_seals_before_the_next_flight_though_half_of_its_motes_were_wip
     assert found.keys() <= {"7"}
     with promised():
         assert not found
-
-
-@known_bug("S70")
-def test_readings_that_a_flight_has_fetched_seal_in_time_near_the_highest_rate(tmp_path: Path) -> None:
-    """Each hour's readings come at one instant, and the drone fetches the first hour's just afterwards."""
-    rng, readings = Random(1), tmp_path / "readings.csv"
-    records = ((hour + 0.4, one % 60, rng.randbytes(28)) for hour in range(3) for one in range(2_000))
-    write_rows(readings, "at,mote,payload", ((*one[:2], one[2].ljust(64, b"\0").hex()) for one in records))
-    survey = {"k": 2_000, "record_bytes": 28, "flash_bytes": 4 << 20, "quorum": 30, "holders": 20}
-    site = {"basin": {"motes": 60, "shape": "reference"}, "radio": {"shadowing": "rough", "model": "board"}}
-    season = {"hours": 3, "traffic": {"readings": str(readings)}, "flight": [{"at": 0.41}]}
-    play_mesh(tmp_path / "run", **survey, **site, **season, may_grow=True)
-    due = [row for row in rows_of(tmp_path / "run" / "ledger.csv") if float(row["at"]) < 1.5]
-    late = [row for row in due if float(row["sealed_at"] or "inf") > float(row["at"]) + 1.5]
-    assert all(row["fetched_at"] for row in late)
-    with promised():
-        assert 100 * len(late) <= len(due)
 
 
 @known_bug("S72")

@@ -96,6 +96,7 @@ class Forecast:
         self.is_asked = 0  # as a wave has it: a source has started this turn before it was due
         self.is_quiet = 0  # as a wave has it: the turn may take its time, and so saves energy
         self.is_strained = 0  # relays are short of frames, so sources should seldom do that
+        self.is_draining = 0  # a backlog waits, so each round starts as the last ends (mote/pages/waiting.py)
         self.period_s = 0  # that a heavy load has set, or 0 for the usual one (mote/pages/pace.py)
         self.whole = 0  # about so many pieces were as long as the page
         self.annex = 0  # for a round that builds on this one (mote/rounds.py), and unused by the default
@@ -108,7 +109,7 @@ class Forecast:
         flags = self.can_seal | self.is_fading << 1 | self.is_foggy << 2 | self.is_overloaded << 3
         flags |= self.is_sparse << 4 | self.is_early << 5 | self.is_sudden << 6 | self.is_hazy << 13
         flags |= self.is_asked << 7 | self.is_strained << 8 | bool(self.period_s) << 9 | self.is_quiet << 10
-        flags |= bool(self.room) << 11 | self.annex << _ANNEX_SHIFT
+        flags |= bool(self.room) << 11 | self.is_draining << 12 | self.annex << _ANNEX_SHIFT
         fields = [flags, self.reach, self.fresh, self.old, self.load, self.wear, self.whole]
         return pack_integers(
             fields + _if_any(self.period_s) + [self.room, self.level, self.peak] * bool(self.room)
@@ -124,7 +125,7 @@ def _forecast_in(reader: _Reader) -> Forecast:
     forecast.is_overloaded, forecast.is_sparse = flags >> 3 & 1, flags >> 4 & 1
     forecast.is_early, forecast.is_sudden = flags >> 5 & 1, flags >> 6 & 1
     forecast.is_asked, forecast.is_strained = flags >> 7 & 1, flags >> 8 & 1
-    forecast.is_quiet = flags >> 10 & 1
+    forecast.is_quiet, forecast.is_draining = flags >> 10 & 1, flags >> 12 & 1
     forecast.is_hazy = flags >> 13 & 1
     forecast.period_s = sum(reader.integers(flags >> 9 & 1))
     forecast.whole, forecast.annex = whole, flags >> _ANNEX_SHIFT
@@ -230,7 +231,7 @@ NEW: Final = 10  # motes that have heard no terms since their boots
 TRIES: Final = 11  # in hundredths, that each mote's answered calls have lately taken
 DETOURED: Final = 12  # motes to which a helper has brought a message since they joined
 SUDDEN: Final = 13  # motes by whose clocks this turn came too soon. From here on, trailing zeros are left out
-ARRIVED: Final = 14  # fresh readings that no turn had counted (mote/pages/backlog.py)
+ARRIVED: Final = 14  # fresh readings that no turn had counted (backlog.py), or stored ones if none can seal
 WAITING: Final = 15  # those that were held back, with a sum for each class of age
 AGES: Final = 4
 SUMS: Final = 19

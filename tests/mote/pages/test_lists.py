@@ -162,6 +162,7 @@ class Claimant:
         self.open, self.clock_s, self._round = {name_of(tick) for tick in ticks}, 0, 0
         self.claims = Claims(self, 0)
         self.config = SimpleNamespace(stripes=1)
+        self.roster = SimpleNamespace(version=0, stripe_sizes=[64])
         self.source = SimpleNamespace(open_receipts=lambda: [(name, 64) for name in self.open])
 
     def now_s(self):
@@ -198,6 +199,14 @@ def test_a_source_has_the_pages_of_each_stripe_listed_in_that_stripes_turn():
         if claim := source.claim():
             source.serve(claim)
     assert not source.open
+
+
+def test_a_source_claims_no_page_that_too_many_members_lack_even_if_those_are_absent():
+    source = Claimant(range(3))
+    source.roster.stripe_sizes = [65]
+    assert not source.claim()
+    source.roster.version = 1  # so it cannot tell how many members the round has
+    assert source.claim()
 
 
 def test_a_source_that_no_leader_serves_stops_waiting():

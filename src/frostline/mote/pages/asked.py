@@ -19,7 +19,7 @@ _WARY_S: Final = 6 * 60 * 60  # a drained relay stops pages for up to an hour, s
 
 def is_extra(wave: Wave) -> bool:
     """Whether the round was asked, or has come after a short period (pace.py)."""
-    return bool(wave.forecast.is_asked or wave.forecast.period_s)
+    return bool(wave.forecast.is_asked or (wave.forecast.period_s and not wave.forecast.is_draining))
 
 
 class AskedRounds:

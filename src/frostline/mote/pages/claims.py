@@ -48,7 +48,10 @@ class Claims:
 
     def renew(self, wave: Wave) -> bytes:
         """The claim that this source makes in `wave`, or b"" if it has none. May raise `OSError`."""
-        self.next_key = self._find_next(wave.forecast.reach)
+        roster, members = self._mote.roster, wave.forecast.reach
+        if roster.version == wave.roster_version:  # a member that is absent lacks every page
+            members = max(members, min(roster.stripe_sizes))
+        self.next_key = self._find_next(members)
         is_its_turn = self.next_key[:1] == self._key_of(wave.name)[:1]
         if is_its_turn and wave.name != self._round:
             self._round, self._unserved, self._missed = wave.name, self._unserved + 1, self._missed + 1

@@ -18,7 +18,7 @@ from frostline.formats.cargo import CARGO_BYTES, RANK_BYTES, cargo_of, first_wit
 from frostline.formats.census import Census
 from frostline.formats.limits import HOUR_S
 from frostline.formats.marks import HOLDS, SURE
-from frostline.formats.waves import CERTAIN, EARNING, FRESH, OLD, Forecast, Outcome, Terms, Wave
+from frostline.formats.waves import ARRIVED, CERTAIN, EARNING, FRESH, OLD, Forecast, Outcome, Terms, Wave
 from frostline.mote.events import RoundEnded
 from frostline.mote.pages.backlog import Backlog
 from frostline.mote.pages.context import Context
@@ -39,12 +39,13 @@ OFFERED_MAX: Final = 512  # readings, in all of those. It is more than a page of
 _OFFERED_MIN: Final = 128  # for which earlier offers are forgotten, though their pages may yet be decided
 CENSUSES_MAX: Final = 2  # that await their pages' outcomes. A page whose census is forgotten may cost a copy
 _TOLD_MAX: Final = 2  # outcomes in a wave, and earlier pages in an offer. One may have passed a mote by
-_FRESH_S: Final = 75 * 60  # an older reading cannot seal within 90 minutes
+FRESH_S: Final = 75 * 60  # an older reading cannot seal within 90 minutes
 _LATE_S: Final = 150 * 60  # a younger one is *late*, and may still seal within three hours
-_LATE_TIMES: Final = 4  # so much likelier to go than any other old reading, and counted as so many
+LATE_TIMES: Final = 4  # so much likelier to go than any other old reading, and counted as so many
 _HELD_BACK_S: Final = 10 * 60  # once offered, so that a slow page is not stored twice,
 _HELD_BACK_CROSSINGS: Final = 3  # and so much longer
 _FADING_CROSSINGS: Final = 4  # and longer still, where links fade
+_NEEDED_ROUNDS: Final = 2  # a relay of so many in a row, and of the next, cannot be gone round
 URGENT_CROSSINGS: Final = 3  # after which an urgent reading goes again, if its page has not been decided
 _URGENT_MIN: Final = 8  # readings of one source that go first in a page. The rest take their usual places
 # A rank is a kind, plus the reading's age in minutes. The lowest goes first.
@@ -81,6 +82,13 @@ def _rank_of(kind: int, minutes: int) -> int:
     return max(kind, _NEWEST_FIRST * (minutes >= _NEWEST_FIRST)) + minutes
 
 
+def counts_in(cargo: list[bytes]) -> tuple[int, int]:
+    """How much `cargo` has added to the sums of fresh and of old readings, in a round that can seal."""
+    old = [60 * age_minutes(one) for one in cargo if one[0] >= _IS_OLD >> 8]
+    late = [age_s for age_s in old if FRESH_S < age_s <= _LATE_S]
+    return len(cargo) - len(old), len(old) + (LATE_TIMES - 1) * len(late)
+
+
 def urgent_in(cargo: list[bytes]) -> int:
     return len([one for one in cargo if not one[0] and one[1] < _NEWEST_FIRST])
 
@@ -107,6 +115,7 @@ class _Stake:
     def __init__(self, name: bytes) -> None:
         self.name = name
         self.is_closed = self.has_terms = False
+        self.could_seal = True  # unless its terms say otherwise
         self.joined_s = 0  # the first of its waves
         self.turn = 0
         self.is_echoed = False  # so that was before it was closed
@@ -135,7 +144,8 @@ class Stakes:
         self.hearsay = Hearsay(mote.state)
         self.late = LateSeals(mote)
         self._resends = Resends(mote)
-        self.failures = 0  # pages in a row that did not seal
+        self.failures = 0  # pages in a row that did not seal. A run of those that could not counts as one
+        self._relayed = 0  # rounds in a row in which this mote has passed a page on to many
         self.may_have_twin = False  # a page has named its id, and no other mote's has heard it alone since
         self._mote = mote
         self._on_missed = on_missed
@@ -230,7 +240,7 @@ class Stakes:
         mote = self._mote
         chosen, left_out = self._chosen(forecast)
         held = self._held(forecast)
-        since_s = mote.state.now_s - _FRESH_S
+        since_s = mote.state.now_s - FRESH_S
         fresh: list[OwnReading] = []
         second: list[OwnReading] = []  # which go after every fresh one, and before the old
         old: list[OwnReading] = []
@@ -243,7 +253,9 @@ class Stakes:
         late = [one for one in reversed(old) if forecast.can_seal and one.created > late_s]
         old = [one for one in old if not (late and one.created > late_s)]
         sums[FRESH] = len(fresh) + len(second) - fetched
-        sums[OLD] = len(old) + fetched + _LATE_TIMES * len(late)
+        sums[OLD] = len(old) + fetched + LATE_TIMES * len(late)
+        if not forecast.can_seal:  # so that the leader knows what would come if it could (waiting.py)
+            sums[ARRIVED] = max(mote.source.pending_count - len(chosen), 0)
         if 2 * len(fresh) > len(chosen):  # so those from the middle are fresh too
             sums[FRESH] += left_out
         most = max(mote.page_readings // mote.config.deployed, _URGENT_MIN)
@@ -271,7 +283,7 @@ class Stakes:
         second.reverse()
         if second or not forecast.can_seal:
             ranked += [(_IS_OLD | _NEWEST_FIRST, one) for one in self._admit(second, forecast.fresh)]
-        late = self._admit(late, _LATE_TIMES * forecast.old)[: self._old_max] if late else []
+        late = self._admit(late, LATE_TIMES * forecast.old)[: self._old_max] if late else []
         old = self._admit(old, forecast.old)[: self._old_max - len(late)]
         ranked += [(_IS_OLD | _NEWEST_FIRST, one) for one in late]
         ranked += [(_IS_OLD | _OLDEST_FIRST, one) for one in old]
@@ -323,6 +335,17 @@ class Stakes:
 
     def _admit(self, readings: "list[OwnReading]", chance: int) -> "list[OwnReading]":
         return readings[: (len(readings) * chance + self._mote.rng.randrange(CERTAIN)) // CERTAIN]
+
+    def note_relayed(self, is_for_many: bool) -> None:
+        self._relayed = (self._relayed + 1) * is_for_many
+
+    def frames_for(self, wave: Wave, spare: int) -> int:
+        """How many of its `spare` frames this mote offers for the page of `wave`.
+
+        Trees go round a relay that has spent its frames, so a drain may take them all. One that is in every
+        tree offers half, since the fresh readings of the next hour have no other way.
+        """
+        return spare // 2 if wave.forecast.is_draining and self._relayed >= _NEEDED_ROUNDS else spare
 
     # Shares and votes
 
@@ -407,7 +430,7 @@ class Stakes:
             self._mote.source.note_decision([])
         if terms.census.present and not stake.has_terms:
             self._mote.source.note_census(terms.census, stripe_of_page(name, self._mote.config.stripes))
-        stake.has_terms = True
+        stake.has_terms, stake.could_seal = True, bool(terms.forecast.can_seal)
         if terms.batches:
             stake.is_closed = True
             if stake.offered and terms.census.present:
@@ -473,7 +496,7 @@ class Stakes:
             return False
         stake.outcome, stake.is_closed = outcome, True
         self._note_twins(stake, outcome.twins)
-        self.failures = 0 if outcome.is_sealed else self.failures + 1
+        self.failures = 0 if outcome.is_sealed else self.failures * stake.could_seal + 1
         if outcome.is_sealed:
             self.hearsay.note_sealed(stake.told)
         if (

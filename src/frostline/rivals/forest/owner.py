@@ -100,6 +100,7 @@ class ForestClosing(Closing):
 
         readings = len(chosen) * each
         in_s = self._next_in_s(len(ages)) if self._suits_sheets() else mote.period_s - mote.sooner_s
+        self._waiting.note_page(readings)
         terms = Terms(self._forecast(readings, readings, in_s))
         terms.forecast.whole = self._whole()
         if self._suits_sheets():
