@@ -1,0 +1,1 @@
+# A backlog drains with rounds that follow each other
