@@ -6,6 +6,7 @@ along that way, and so shows each mote on it the route to the target.
 
 from typing import TYPE_CHECKING, Final
 
+from frostline.formats.marks import PLACES_MAX
 from frostline.formats.waves import Seek
 from frostline.mote.pages.ways import Ways, cost_of
 
@@ -44,10 +45,13 @@ class Search:
         since_s = int(self._timers.now_s) - _TRAIL_KEPT_S
         return [one.via for one in self._trails if one.to == target and one.at_s > since_s]
 
-    def may_begin(self) -> bool:
-        """Whether this mote may start a search now. If so, the search is counted as started."""
-        now_s = int(self._timers.now_s)
-        if now_s < self._next_s or self._ways.are_all_lossy() or not self._radio.budget.bulk_left():
+    def may_begin(self, target: int) -> bool:
+        """Whether this mote may start a search for `target` now. If so, the search is counted as started.
+
+        Where all links are lossy no way round one is better, but a holder of the page (holders.py) is.
+        """
+        now_s, is_futile = int(self._timers.now_s), target < PLACES_MAX and self._ways.are_all_lossy()
+        if now_s < self._next_s or is_futile or not self._radio.budget.bulk_left():
             return False
         self._next_s = now_s + _SEEK_EVERY_S
         return True
