@@ -69,6 +69,7 @@ _COUNTED_ELSEWHERE = {
         "Tally._members",
         "Arrivals.messages",
         "Arrival.cars",
+        "Arrival.parities",
         "Courier._undelivered",
     ),
     *("State.roster_parts", "NeighbourTable.table", "Telemetry.events", "Telemetry.counters"),

@@ -9,6 +9,7 @@ from typing import Final
 
 from frostline.formats.hops import FIRST_CAR, FRAGMENTS_MAX
 from frostline.formats.limits import FRAME_BYTES
+from frostline.mote.pages.parity import is_parity, recover
 
 ARRIVALS_MAX: Final = 6
 _LAPSE_S: Final = 30  # of silence, which outlasts the sender's tries of one link
@@ -21,11 +22,27 @@ class Arrival:
         self.sender = sender
         self.tag = tag
         self.cars: dict[int, bytes] = {}  # by number
+        self.parities: list[bytes] = []  # each takes the room of a fragment that has yet to come
         self.heard_s = 0.0
 
+    def frames_held(self) -> int:
+        awaited = list(self.cars.values()).count(b"") if self.parities else 0
+        return len(self.cars) + max(len(self.parities) - awaited, 0)
+
+    def add_parity(self, parity: bytes) -> None:
+        if self.frames_held() < FRAGMENTS_MAX and not any(one[2] == parity[2] for one in self.parities):
+            self.parities.append(parity)
+
     def missing(self, count: int) -> int:
-        """A bit for each of its `count` fragments that has not come."""
-        return sum([1 << at for at in range(count) if not self.cars.get(FIRST_CAR + at)])
+        """A bit for each of its `count` fragments that has not come, and for which no parity stands in.
+
+        Once there are parities enough, the fragments are worked out from those.
+        """
+        lost = [at for at in range(count) if not self.cars.get(FIRST_CAR + at)]
+        if 0 < len(lost) <= len(self.parities):
+            recover(self.cars, count, self.parities)
+            return 0
+        return sum([1 << at for at in lost[len(self.parities) :]])
 
     def unadmitted(self, count: int) -> list[int]:
         """The numbers of the fragments that have no room."""
@@ -42,7 +59,7 @@ class Arrivals:
     def held_bytes(self) -> int:
         held = 0
         for one in self.messages:
-            held += len(one.cars) * FRAME_BYTES
+            held += one.frames_held() * FRAME_BYTES
         return held
 
     def awaited_from(self, sender: int) -> int:
@@ -54,7 +71,9 @@ class Arrivals:
         known = [one for one in self.messages if one.sender == sender and one.tag == tag]
         arrival = known[0] if known else Arrival(sender, tag)
         for car in train:
-            if car[1:2] == tag and tag:
+            if car[1:2] == tag and is_parity(car):
+                arrival.add_parity(car)
+            elif car[1:2] == tag and tag:
                 arrival.cars[car[0]] = car[2:]
         if len(arrival.cars) > FRAGMENTS_MAX:  # so some are forged
             arrival.cars.clear()
