@@ -14,6 +14,8 @@ from tests.support.small_mesh import small_mesh
     ("calls", "unheard", "tries", "detoured", "verdict"),
     [
         (2_064, 43, 127, 2, False),
+        (2_035, 118, 130, 27, False),
+        (2_177, 167, 139, 20, True),
         (2_394, 156, 152, 26, True),
         (2_618, 311, 160, 70, True),
         (0, 0, 160, 88, True),

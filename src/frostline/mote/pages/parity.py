@@ -82,7 +82,9 @@ def recover(cars: dict[int, bytes], count: int, sums: list[bytes]) -> None:
     have = b"".join([_padded(cars[FIRST_CAR + at]) for at in known])
     for _ in lost:
         one = sums.pop()
-        rows.append(_weights(one[2], lost) + combine(_weights(one[2], known) + b"\1", have + one[_HEAD_BYTES:]))
+        rows.append(
+            _weights(one[2], lost) + combine(_weights(one[2], known) + b"\1", have + one[_HEAD_BYTES:])
+        )
     for at in range(len(lost)):  # Gauss and Jordan's elimination. No pivot of a Cauchy matrix is zero
         pivot = rows[at] = combine(bytes((_INVERSES[rows[at][at]],)), rows[at])
         for other, row in enumerate(rows):

@@ -22,6 +22,9 @@ _FOGGY_SHARE: Final = 6
 _HAZY_TRIES: Final = 146  # they are 152 to 160 where a third of all frames are lost
 _HAZY_TRIES_MAX: Final = 165
 _HAZY_SHARE: Final = 8  # of calls, at most, that go unheard until motes allow for such loss
+# In its first round the counts of tries lag behind. Fewer then do, if one call in so many goes unheard.
+_ONSET_TRIES: Final = 136
+_ONSET_SHARE: Final = 20
 _LOSSY_PRR: Final = 0.65  # of a typical link, below which each call takes several tries
 
 
@@ -41,7 +44,8 @@ def is_hazy(sums: list[int], was_sparse: int) -> bool:
     No link's own estimate shows that. It counts the frames of bursts, and a burst goes only just after a call
     has found the link in a good moment.
     """
-    return sums[TRIES] > _HAZY_TRIES * sums[MOTES] and not is_sparse(sums, was_sparse)
+    least = _ONSET_TRIES if _ONSET_SHARE * (sums[UNHEARD] - 1) > sums[CALLS] else _HAZY_TRIES
+    return sums[TRIES] > least * sums[MOTES] and not is_sparse(sums, was_sparse)
 
 
 def is_sparse(sums: list[int], was_sparse: int) -> bool:
