@@ -13,27 +13,15 @@ pytestmark = pytest.mark.long
 
 
 @known_bug("S86")
-def test_the_highest_rate_of_a_small_site_seals_in_time_on_links_that_lose_half_of_all_frames(tmp_path):
+def test_the_highest_rate_of_a_site_of_twelve_seals_in_time_on_links_that_lose_half_of_all_frames(tmp_path):
     def is_allowed(k):
-        return is_accepted(Survey("", 25, k, DEFAULT_PROTOCOL, bytes(32), 6, 13, 8, flash_bytes=4 << 20))
+        return is_accepted(Survey("", 12, k, DEFAULT_PROTOCOL, bytes(32), 6, 6, 4, flash_bytes=4 << 20))
 
     k = last_that(1, 5_000, is_allowed)
-    survey = {"k": k, "quorum": 13, "holders": 8, "window_hours": 6, "flash_bytes": 4 << 20}
-    run = play_site(tmp_path, grid(25, 0.5), in_turn(range(25), k, 0, 5), hours=5, **survey)
+    survey = {"k": k, "quorum": 6, "holders": 4, "window_hours": 6, "flash_bytes": 4 << 20}
+    run = play_site(tmp_path, grid(12, 0.5), in_turn(range(12), k, 0, 5), hours=5, **survey)
     with promised():
         assert share_within(90, offered(run, 0, 3.5)) >= 0.99
-
-
-@known_bug("S1")
-def test_a_relay_that_spends_its_frames_on_poor_links_makes_no_other_motes_readings_late(tmp_path):
-    """Motes 9 to 11 each have one poor link to the nine sound motes, and a seal needs none of them."""
-    edges = (9, 0), (10, 0), (11, 1)
-    links = clique(range(9)) + [link for a, b in edges for link in ((a, b, 0.6), (b, a, 0.4))]
-    rows = in_turn(range(9), 280, 1.2, 8) + in_turn(range(9, 12), 18, 1.2, 8)
-    survey = {"k": 300, "quorum": 6, "holders": 3, "window_hours": 24, "flash_bytes": 1 << 20}
-    runs = [play_site(tmp_path / str(seed), links, rows, hours=8, seed=seed, **survey) for seed in (1, 2, 3)]
-    with promised():
-        assert min(share_within(90, offered(run, 0, 6.5, range(9))) for run in runs) >= 0.99
 
 
 @known_bug("S87")

@@ -27,7 +27,9 @@ from tests.support.small_mesh import small_mesh
     ],
     ids=[
         "fair",
+        "deaf hubs",
         "its onset",
+        "its second round",
         "many unheard",
         "asleep",
         "allowed for",
