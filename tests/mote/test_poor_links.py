@@ -8,7 +8,6 @@ import pytest
 from frostline.formats.hops import Fragment, Missing
 from frostline.formats.survey import HOUR_S
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX, NeighbourTable
-from tests.support.known import known_bug, promised
 from tests.support.small_mesh import KindsSent, breaches, play_mesh
 
 pytestmark = pytest.mark.slow
@@ -17,14 +16,12 @@ FOG = {"k": 800, "neighbours": 10, "loss": 0.5}
 
 
 @pytest.mark.longest
-@known_bug("S1")
 def test_the_full_rate_seals_in_time_with_half_of_all_frames_lost(tmp_path: Path) -> None:
     simulator = play_mesh(tmp_path, hours=3.5, motes=1_200, **FOG)
     due = [entry for entry in simulator.ledger if entry.offer.at_s < 2 * HOUR_S]
     in_time = [entry for entry in due if 0 < (entry.sealed_at_s or 0) - entry.offer.at_s <= 1.5 * HOUR_S]
     assert in_time
-    with promised():
-        assert len(in_time) >= 0.99 * len(due)
+    assert len(in_time) >= 0.99 * len(due)
 
 
 @pytest.mark.longest
@@ -53,14 +50,11 @@ def test_a_mote_on_lossy_links_finds_its_other_neighbour_when_one_dies(tmp_path:
 
 
 @pytest.mark.long
-@known_bug("S1")
 def test_with_half_of_all_frames_lost_asking_again_costs_less_than_the_codewords(tmp_path: Path) -> None:
     sent = KindsSent()
     simulator = play_mesh(tmp_path, tap=sent.count, name="fog", hours=1.3, motes=1_000, **FOG)
     sealed = sum(entry.sealed_at_s is not None for entry in simulator.ledger)
-    assert sealed
-    with promised():
-        assert sealed > 300 and sent[Missing] < sent[Fragment]
+    assert sealed > 300 and sent[Missing] < sent[Fragment]
 
 
 def outlive_all_it_knew(out: Path, others_boot_at: float, seed: int) -> None:
