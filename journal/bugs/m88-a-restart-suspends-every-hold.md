@@ -6,7 +6,7 @@
 
 **Cause.** At a boot, `ReceiptDates` doubted every receipt if the clock is in doubt. That flag lasts from any step until the next visit, so it does not show that this outage lost time.
 
-**Fix.** The mote saves which receipts are in doubt, in the same record as the doubt of its clock. A boot doubts the others only if it may have lost time itself, or if the clock has stepped and the outage was over 12 minutes.
+**Fix.** The mote saves which receipts are in doubt, in the same record as the doubt of its clock. A boot doubts the others only if it may have lost time itself, or if it follows a long outage and the clock was set back between two receipts. A first version doubted them after any long outage of a clock that had stepped, and the original case still failed.
 
 **Cost.** A source with held readings saves its state at each jump of a clock that has stepped.
 

@@ -57,8 +57,8 @@ class Source:
 
     def __init__(self, config: MoteConfig, state: State, rng: Random, telemetry: Telemetry) -> None:
         self.notices: list[ReadingEvent] = []
-        dates = ReceiptDates(state.store, state.pages, state.clock, state.down_s, state.doubted_until())
-        state.doubted_until = dates.doubted_until
+        dates = ReceiptDates(state.store, state.pages, state.clock, state.down_s, state.receipt_doubts())
+        state.receipt_doubts = dates.doubts
         self.held = HeldReadings(
             state.store, state.pages, dates, self._mark, self._tell_of_erased, self._is_true
         )

@@ -95,11 +95,9 @@ class State:
         self.clock.righted_s = int.from_bytes(righted) if righted else visited_s
         is_in_doubt = self.has_stale_state or not (fields or (is_untouched and saved.get(registers.DEPLOYED)))
         self.clock.is_in_doubt |= is_in_doubt
-        # The receipts before this position may be older than the clock shows (store/receipt_dates.py).
-        # A clock that has stepped dates no long outage, and release 0.6.0 saved no position.
-        is_undated = self.clock.has_stepped and not -1 < self.down_s < SHORT_OUTAGE_S
-        position = store.pages.end if is_in_doubt or is_undated or not doubted else doubted - 1
-        self.doubted_until: Callable[[], int] = lambda: position
+        # Which receipts may be older than the clock shows (store/receipt_dates.py). Release 0.6.0 saved 0.
+        doubted *= not is_in_doubt
+        self.receipt_doubts: Callable[[], int] = lambda: doubted
         self.roster_version = LOST_ROSTER if is_in_doubt else version
         self.booted_s = self.remembers_since_s = self.clock.monotonic_s
         self.overloaded_s = -1  # when a round of this boot last left more fresh readings than can be in time
@@ -200,7 +198,7 @@ class State:
         clock = self.clock
         stepped, setting = divmod(clock.setting, SETTING_STEPPED)
         fields = self.now_s, to_unsigned(int(clock.hardware_s)), setting, self.roster_version
-        doubted = (1 + self.doubted_until()) * clock.is_in_doubt
+        doubted = self.receipt_doubts() * clock.is_in_doubt
         packed = pack_integers(fields + (self._is_disowned, clock.visited_s, stepped, doubted) + self.frames)
         if self.visit_name != self._registers.get(registers.VISIT_NAME):  # first, so that it is never older
             self._registers.put(registers.VISIT_NAME, self.visit_name)

@@ -26,11 +26,11 @@ _SET_BACK_S = HOUR_S // 4  # of the wall time, which the margin of the window al
 class ReceiptDates:
     """Writes the dates of a source's receipts, and finds those that have lapsed.
 
-    `down_s` is the length of the outage before this boot, and `doubted_until` is what the method of that name
-    last gave. Any call may raise `OSError`.
+    `down_s` is the length of the outage before this boot. `doubts` is what the method of that name last gave,
+    or 0 if that is not known. Any call may raise `OSError`.
     """
 
-    def __init__(self, store: Store, pages: Pages, clock: Clock, down_s: float, doubted_until: int) -> None:
+    def __init__(self, store: Store, pages: Pages, clock: Clock, down_s: float, doubts: int) -> None:
         self._store = store
         self._pages = pages
         self._clock = clock
@@ -39,34 +39,41 @@ class ReceiptDates:
         self._since_wall_s = self._newest_wall_s
         self._is_read = False  # the log, up to the first date that has not lapsed
         self._due_s = self._due_wall_s = -1.0  # that date, if there is one
-        self._doubted_until = min(doubted_until, store.pages.end) * clock.is_in_doubt
+        # Receipts from before a step back seem too young by the wall time, which alone counts a long outage.
+        self._was_set_back = clock.is_in_doubt and doubts % 2 == 1
+        is_known = doubts and not (self._was_set_back and down_s > _SET_BACK_S)
+        position = min(doubts // 2 - 1, store.pages.end) if is_known else store.pages.end
+        self._doubted_until = position * clock.is_in_doubt
         self._breaks, self._trusts_from_s = clock.breaks, 0.0  # as last seen, and when the last had settled
 
     def note_doubt(self) -> None:
         """Note that the clock may have lost time since the last receipt."""
         self._doubted_until = self._store.pages.end
 
-    def doubted_until(self) -> int:
-        """The position before which the receipts may be older than the clock shows, while that is in doubt.
+    def doubts(self) -> int:
+        """What the mote must save while its clock is in doubt, so that a restart ends no hold needlessly."""
+        position = self._store.pages.end if self._is_set_back() else self._doubted_until
+        return 2 * (position + 1) + self._was_set_back
 
-        The mote saves it with that doubt, so that a restart which loses no time ends no hold.
-        """
+    def _is_set_back(self) -> bool:
+        """Whether the wall time has gone back since the newest receipt."""
         clock = self._clock
         lost_s = self._newest_wall_s - self._newest_s - (clock.wall_s - clock.monotonic_s)
-        return self._store.pages.end if lost_s > _SET_BACK_S else self._doubted_until
+        return clock.is_in_doubt and lost_s > _SET_BACK_S
 
     def is_in_doubt(self, position: int) -> bool:
         """Whether the receipt at `position` may be older than the clock shows. -1 stands for no receipt."""
         clock = self._clock
         if position < 0:
             return False
-        if clock.is_in_doubt and position < self.doubted_until():
+        if (clock.is_in_doubt and position < self._doubted_until) or self._is_set_back():
             return True
         if self._due_s >= 0:
             return self._is_too_old(clock.wall_s - self._due_wall_s)
         return self._undated_since_s >= 0 and self._is_too_old(clock.wall_s - self._newest_wall_s)
 
     def note_receipt(self) -> None:
+        self._was_set_back |= self._is_set_back() and max(self._due_s, self._undated_since_s) >= 0
         self._newest_s, self._newest_wall_s = self._clock.monotonic_s, self._clock.wall_s
         if self._undated_since_s < 0:
             self._undated_since_s, self._since_wall_s = self._newest_s, self._newest_wall_s
