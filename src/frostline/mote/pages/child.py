@@ -15,7 +15,6 @@ from frostline.formats.marks import HOLDS, PLACES_MAX, ids_in, parse_parts
 from frostline.formats.waves import EARNING, MOTES, SUMS, Offer, Outcome, Report, Terms
 from frostline.mote.pages.context import Context
 from frostline.mote.pages.courier import SEEK_FOR_MOTES, SHARER_MS, Courier, Transfer
-from frostline.mote.pages.flood import DOZING_S
 from frostline.mote.pages.lifted import KEY_BYTES, abridged, kept_max, key_of
 from frostline.mote.pages.page import Page
 from frostline.mote.pages.timetable import HEIRS
@@ -360,19 +359,7 @@ class Child:
                 return
         if outcome and not self._knows_outcome and (self.has_source or self._has_heir(terms)):
             self._knows_outcome = True
-            is_brief = (
-                self._courier.ways.is_fading and self.motes() < RELAYED_MIN
-            )  # the next wave tells it too
-            self._transfer = Transfer(
-                self._courier,
-                self.id,
-                Outcome,
-                outcome.pack(),
-                self._on_end,
-                is_brief,
-                b"",
-                DOZING_S * is_brief,
-            )
+            self._transfer = Transfer(self._courier, self.id, Outcome, outcome.pack(), self._on_end)
 
     def _has_heir(self, terms: Terms | None) -> bool:
         """Whether the next round's leader is in the child's subtree."""
