@@ -12,9 +12,10 @@ from frostline.formats.marks import CHUNK_PLACES
 from frostline.mote.pages.branch import Branch
 from frostline.mote.pages.flood import Flood
 from frostline.mote.pages.meetings import add_meetings
+from frostline.mote.pages.owner import Owner
 from tests.support.small_mesh import breaches, small_mesh
 
-TOLL_S = 40
+TOLL_S = 80  # which a quiet flood halves
 
 
 def play_with_tolls(out: Path, motes: int, hours: int, is_worn: Any) -> list[tuple[int, set[int]]]:
@@ -50,7 +51,7 @@ def play_with_tolls(out: Path, motes: int, hours: int, is_worn: Any) -> list[tup
 def test_a_page_closes_while_worn_motes_still_pay_their_tolls(tmp_path: Path) -> None:
     closes = play_with_tolls(tmp_path / "run", 64, 3, lambda _, mote: mote % 16 < 2)
     assert all(len(heard) == 64 for _, heard in closes)
-    assert min(seconds for seconds, _ in closes) < TOLL_S
+    assert min(seconds for seconds, _ in closes) < TOLL_S // 2
 
 
 @pytest.mark.long
@@ -88,3 +89,23 @@ def test_both_ends_of_a_link_agree_though_the_branch_has_grown(
     (parent_listens, parent_calls), (child_listens, child_calls) = end(0, [child], True), end(1, [], False)
     assert parent_listens.get(2) == child_calls.get(1)
     assert parent_calls[2] == child_listens[1]
+
+
+@pytest.mark.slow
+def test_the_way_to_the_next_leader_listens_for_the_outcome_though_it_has_no_readings(tmp_path: Path) -> None:
+    """Otherwise it may never hear over a link that is poor on standby, and the next round starts early."""
+    radio = {"neighbours": 8, "loss": 0.1, "model": "board"}
+    simulator, decide, listened = small_mesh(tmp_path / "run", hours=3, k=8, radio=radio), Owner._decide, []
+
+    def note_decision(owner: Owner, root: Branch, *arguments: Any) -> None:
+        cores: Any = simulator.mesh.cores
+        mote = root.terms.heirs[0] if root.terms and root.flood.is_quiet else root.parent
+        while mote != root.parent:
+            branch = cores[mote].rounds._branches[-1]
+            listened.append(branch.parent in cores[mote].radio.layer.station.awaited)
+            mote = branch.parent
+        decide(owner, root, *arguments)
+
+    with patch.object(Owner, "_decide", note_decision):
+        simulator.run()
+    assert len(listened) > 3 and all(listened)

@@ -80,6 +80,20 @@ def test_a_partner_is_called_at_its_meetings_and_is_reached_even_if_it_keeps_non
 
 
 @pytest.mark.slow
+def test_a_call_that_misses_a_dense_meeting_meets_the_next_that_is_sure_to_be_kept() -> None:
+    """The caller expects four times as many samples as there are, as when other meetings take their slots."""
+    field, waits_s = settled(clique(2, 1.0), Board()), []
+    assert field.reaches(1, 0, 120)
+    field.call(1).layer.meet({0: 1.0}, {}, 400)
+    field.call(0).layer.meet({}, {1: 0.25}, 400)
+    for _ in range(40):
+        began_s = field.wait(1.1).now_s
+        assert field.reaches(0, 1, 30)
+        waits_s.append(field.now_s - began_s)
+    assert max(waits_s) < 4
+
+
+@pytest.mark.slow
 def test_a_link_that_is_not_heard_at_a_boot_is_not_taken_to_be_as_good_as_its_reverse() -> None:
     """Each of the motes from 2 on is heard well by mote 0, and hardly hears it."""
     others, rated = range(2, 10), []

@@ -295,7 +295,7 @@ class Child:
         """Send the page's terms at once, without data, if the next round's leader is in the
         child's subtree.
         """
-        if self.is_ready and not (self._transfer or self._offers) and self._has_heir(terms):
+        if self.is_ready and not (self._transfer or self._offers) and self.has_heir(terms):
             offer = self._next_offer(terms, echo, due_in_s)
             offer.has_more = int(self.takes_batches or bool(self.wants))
             self._send(offer, bool(offer.has_more))
@@ -357,11 +357,11 @@ class Child:
                 is_batch = page is not None and any(offer.data is one for one in page.batches)
                 self._send(offer, bool(offer.data) and not offer.is_heard, is_batch)
                 return
-        if outcome and not self._knows_outcome and (self.has_source or self._has_heir(terms)):
+        if outcome and not self._knows_outcome and (self.has_source or self.has_heir(terms)):
             self._knows_outcome = True
             self._transfer = Transfer(self._courier, self.id, Outcome, outcome.pack(), self._on_end)
 
-    def _has_heir(self, terms: Terms | None) -> bool:
+    def has_heir(self, terms: Terms | None) -> bool:
         """Whether the next round's leader is in the child's subtree."""
         return terms is not None and any(one % PLACES_MAX in terms.heirs[:1] for one in self.candidates)
 

@@ -32,10 +32,15 @@ def _offer_s(motes: int, is_being_served: bool) -> float:
     )
 
 
+def _outcome_s(motes: int, has_voted: bool) -> float:
+    """How often a branch of so many `motes` listens for its parent when it expects no offer."""
+    return min(2 * _offer_s(motes, False), ASLEEP_S) if has_voted else ASLEEP_S
+
+
 def _report_s(motes: int, is_expected: bool, has_terms: bool) -> float:
     """How often a parent listens for the next report of a branch of so many `motes`, or 0 if it does not."""
     if is_expected:
-        return _VOTES_S if has_terms else _READINGS_S
+        return _VOTES_S if has_terms else min(_offer_s(motes, False), _READINGS_S)
     if motes < _LATE_MOTES:
         return ASLEEP_S * (not has_terms)
     return 2 * _VOTES_S if has_terms else max(_offer_s(motes, False), _READINGS_S)
@@ -49,11 +54,13 @@ def add_meetings(branch: Branch, now_s: int, awaited: dict[int, float], partners
         period_s = _report_s(child.motes(), is_expected, child.has_terms())
         if period_s and (is_expected or not is_over):
             awaited[child.id] = period_s
-        is_listening = child.awaits_offer() or child.is_being_served
-        partners[child.id] = _offer_s(child.motes(), child.is_being_served) if is_listening else ASLEEP_S
+        if child.awaits_offer() or child.is_being_served:
+            partners[child.id] = _offer_s(child.motes(), child.is_being_served)
+        else:
+            partners[child.id] = _outcome_s(child.motes(), child.has_terms() and not is_expected)
     if period_s := _report_s(motes, not branch.is_late(), branch.terms is not None):
         partners[branch.parent] = period_s
     if branch.awaits_offer() and (branch.terms or branch.is_late() or not branch.is_busy):
         awaited[branch.parent] = _offer_s(motes, branch.is_being_served())
     elif branch.is_busy or branch.is_reporting() or (branch.has_source() and not is_over):
-        awaited[branch.parent] = ASLEEP_S
+        awaited[branch.parent] = _outcome_s(motes, branch.terms is not None and not branch.is_busy)

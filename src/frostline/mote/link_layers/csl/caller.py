@@ -49,6 +49,9 @@ BRIEF_TRIES: Final = 2  # where it matters little, or has failed before
 _UNSTEADY_FAILURES: Final = 3  # in a row, until which a keep-alive also tries whether that is the reason
 _FRESH_TIMED_TRIES: Final = 4  # where clocks keep jumping, but the neighbour has just been heard
 _MEETING_TRIES: Final = 4  # of which one goes to a standby sample, in case the neighbour keeps no meeting
+# At a meeting of this level or faster, the next sample comes sooner than any other kind of try. A second try
+# keeps to this level, whose samples no other meeting can take (channels.py).
+_BRISK: Final = AWAKE + 1
 _BUSY_TRIES: Final = 4  # that find the channel busy count as one, or jamming would hold frames for ever
 _FOLLOWED_FAILURES: Final = 2  # in a row, after which a collision is an unlikely reason for silence
 _FUTILE_SHARE: Final = 0.45  # of what the link delivers on its best channel
@@ -180,14 +183,16 @@ class Caller:
             is_known = (is_told or station.sampler.knows_level(peer)) and not peer.failures
             level = min(level + (tries // 2 if is_known else 2 * tries), STANDBY)
         meeting = station.meeting_level(peer)
+        is_brisk = 0 < meeting <= _BRISK
         is_meeting = meeting > 0 and (queue.tries + 1) % _MEETING_TRIES > 0 and not is_last
         if meeting:
-            level = meeting if is_meeting else STANDBY
+            level = max(meeting, _BRISK * queue.has_missed) if is_meeting else STANDBY
         left = 0  # of the follow-up samples
         if queue.slow_try_at > -inf:
             left = int((queue.slow_try_at - earliest) // _FOLLOW_UP_PERIOD) + FOLLOW_UP_SAMPLES
         # Siblings collide at a meeting too. The first call on an idle link comes at a time of its own.
         is_slow = peer.channels.share_on(DRONE_CHANNEL) > _FOLLOWED_SHARE if is_meeting else level >= SLOW
+        is_slow &= not (is_meeting and is_brisk)
         queue.is_slow = left <= 0 and is_slow and (bool(first) or queue.has_missed)
         channel = DRONE_CHANNEL
         if left > 0:
@@ -195,8 +200,9 @@ class Caller:
             earliest += period * station.rng.randrange(left)
         else:
             period = period_of(level)
-            if queue.has_missed or peer.failures:  # or two callers would meet at every sample
-                samples = min(_BACK_OFF // period, _BACK_OFF_SAMPLES)
+            # Or two callers would meet at every sample. After brisk meetings the time is random anyway.
+            if (queue.has_missed or peer.failures) and (is_meeting or not is_brisk):
+                samples = 2 if is_brisk else min(_BACK_OFF // period, _BACK_OFF_SAMPLES)
                 earliest += period * station.rng.randrange(max(samples, 2))
             if is_meeting:
                 channel = peer.meeting
