@@ -14,6 +14,7 @@ class Parcel:
         self.is_acknowledged = False  # by the neighbour's radio
         self.cars: Sequence[bytes] = ()  # bare frames that follow it once as a train, and arrive with it
         self.wants_reply = True  # at once, so the sender listens for one
+        self.is_asked_for = False  # again, if it is lost. As a reply it then needs no acknowledgement
         self.period_s = 0.0  # of the neighbour's samples, if the sender knows better than the MAC
         self.tries = 0  # if so few will do on a good link. Failing then says nothing of the neighbour
         self.misses = 0  # tries before the one that was acknowledged

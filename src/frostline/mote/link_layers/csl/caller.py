@@ -6,7 +6,8 @@ it.
 
 An *exchange* is a call, its acknowledgement, and perhaps a burst of further frames (a *train*). A caller that
 wants a reply then samples twice for one, which is an exchange of its own. A call that is not acknowledged is
-tried again at a later sample, since loss comes in bursts. A *step* is one planned action of the radio.
+tried again at a later sample, since loss comes in bursts. A reply that its receiver would ask for again is
+sent once, and asks for no acknowledgement. A *step* is one planned action of the radio.
 """
 
 from collections.abc import Sequence
@@ -341,6 +342,8 @@ class SendCall(Step):
                 channel = peer.channels.best if peer.channels.has_choice else aim.channel
                 self._train = train = SendTrain(station, [peer.mote], cars, aim.call_at + _TO_TRAIN, channel)
                 self.done_at, self.frames = train.end, 1 + train.frames
+        is_reply = aim is not queue.aim and not (self._train or queue.is_keep_alive or queue.sent)
+        self._wants_ack = not (is_reply and len(parcels) == 1 and parcels[0].is_asked_for)
 
     def action(self) -> Action:
         station = self._caller.station
@@ -371,10 +374,15 @@ class SendCall(Step):
         )
         # Where motes keep meetings, a flood's callee may become a partner at once.
         call.meeting = self._peer.channels.meeting if goes_on or station.partners else 0
-        self._caller.callee.soundings.add_to(call, self._peer, room)
+        if self._wants_ack:
+            self._caller.callee.soundings.add_to(call, self._peer, room)
+        else:  # it may be lost, and so must change nothing
+            call.meeting = self._peer.meeting if aim.call_at < self._peer.meets_until else 0
         frame = pack_call(station.key, station.mote, mote, call)
         purpose = "calling" if messages or train else "keep-alive"
-        self._action = Transmit(at, mote, [frame], purpose, True, True, aim.wake_ups, aim.lead, aim.channel)
+        self._action = Transmit(
+            at, mote, [frame], purpose, True, self._wants_ack, aim.wake_ups, aim.lead, aim.channel
+        )
         self._packed_with = packed_with
         return self._action
 
@@ -391,6 +399,11 @@ class SendCall(Step):
         call = self._call
         assert call
         channel = call.train.channel if call.train else aim.channel  # of any reply
+        if not self._wants_ack:
+            peer.reply_times = []
+            queue.note_acknowledged()
+            self._await_reply(ends, channel)
+            return
         ack = open_ack(station.key, mote, outcome.heard[0].frame) if outcome.heard else None
         if ack is None:
             if self._wants_reply and not train:  # it may have arrived
@@ -409,10 +422,12 @@ class SendCall(Step):
             train.untold.remove(mote)
             if train is not caller.shared:
                 station.agenda.add(train)
+        self._await_reply(ends, channel)
+
+    def _await_reply(self, ends: float, channel: int) -> None:
         if self._wants_reply:
-            caller.callee.await_reply(
-                mote, [ends + REPLY_WAITS[0], ends + REPLY_WAITS[1]], called_at, channel
-            )
+            times = [ends + REPLY_WAITS[0], ends + REPLY_WAITS[1]]
+            self._caller.callee.await_reply(self._peer.mote, times, self.aim.call_at, channel)
 
     def miss(self) -> None:
         self._peer.reply_times = [at for at in self._peer.reply_times if at > self.start]
