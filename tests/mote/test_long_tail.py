@@ -47,7 +47,7 @@ def play_with_tolls(out: Path, motes: int, hours: int, is_worn: Any) -> list[tup
     return closes
 
 
-@pytest.mark.slow
+@pytest.mark.long
 def test_a_page_closes_while_worn_motes_still_pay_their_tolls(tmp_path: Path) -> None:
     closes = play_with_tolls(tmp_path / "run", 64, 3, lambda _, mote: mote % 16 < 2)
     assert all(len(heard) == 64 for _, heard in closes)
@@ -66,7 +66,7 @@ def test_a_mote_whose_neighbours_are_all_worn_never_misses_two_pages_in_a_row(tm
     assert all(0 in one | other for (_, one), (_, other) in pairwise(closes))
 
 
-@pytest.mark.parametrize("told", [1, 3, 9, 10, 30, 99, 100, 2_000])
+@pytest.mark.parametrize("told", [1, 2, 5, 9, 10, 15, 50, 2_000])
 @pytest.mark.parametrize("has_terms", [False, True])
 @pytest.mark.parametrize("is_late", [False, True])
 def test_both_ends_of_a_link_agree_though_the_branch_has_grown(
@@ -91,7 +91,7 @@ def test_both_ends_of_a_link_agree_though_the_branch_has_grown(
     assert parent_calls[2] == child_listens[1]
 
 
-@pytest.mark.slow
+@pytest.mark.long
 def test_the_way_to_the_next_leader_listens_for_the_outcome_though_it_has_no_readings(tmp_path: Path) -> None:
     """Otherwise it may never hear over a link that is poor on standby, and the next round starts early."""
     radio = {"neighbours": 8, "loss": 0.1, "model": "board"}

@@ -11,7 +11,7 @@ from frostline.csv_files import rows_of
 from frostline.formats.board import Board
 from frostline.formats.csl import CHANNELS_USED, read_call
 from frostline.formats.waves import CERTAIN, Forecast, Wave
-from frostline.mote.link.orders import LAP_SLOTS
+from frostline.mote.link.orders import LAP_SLOTS, ticks
 from frostline.mote.link_layers.csl.channels import AWAKE, phase_of, with_meetings
 from frostline.mote.link_layers.csl.timing import STANDBY, STANDBY_PERIOD, period_of
 from frostline.mote.pages.flood import Flood
@@ -152,3 +152,10 @@ def test_quiet_turns_take_fewer_samples_and_seal_in_time(tmp_path: Path) -> None
     quiet_mj = sampling_mj(tmp_path / "quiet")
     with patch.object(Pace, "is_quiet", return_value=False):
         assert quiet_mj < 0.9 * sampling_mj(tmp_path / "usual")
+
+
+def test_a_shared_train_waits_under_a_second_for_children_at_dense_meetings() -> None:
+    layer = settled(clique(3, 1.0), Board()).call(0).layer
+    layer.meet({}, {1: 0.25, 2: 0.25}, 60)
+    layer.share([bytes(100)] * 30, [1, 2])
+    assert layer._caller.shared.start - layer.station.clock.now < ticks(1)

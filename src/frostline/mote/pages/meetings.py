@@ -16,12 +16,10 @@ from frostline.mote.pages.courier import ASLEEP_S, AWAKE_S
 
 # All are seconds between samples. A link is sampled the more often the more motes wait for it, which costs
 # little, since few branches are large and a way through the tree has few small ones.
-_BY_MOTES_S: Final = (100, AWAKE_S), (30, 1.0), (10, 2.0), (3, 4.0), (0, ASLEEP_S)
-_READINGS_S: Final = (
-    1.0  # for a report that the page waits for. The parent may not know the branch's size yet
-)
-_VOTES_S: Final = 2.0  # for one that comes after the page. The wait is doubled if it is not expected
-_SERVED_S: Final = 0.25  # between offers, since a train for several children is announced six samples ahead
+_BY_MOTES_S: Final = (50, AWAKE_S), (15, 1.0), (5, 2.0), (2, 4.0), (0, ASLEEP_S)
+_READINGS_S: Final = 1.0  # at most, for a report that the page waits for, whose branch may be of any size
+_VOTES_S: Final = 2.0  # at most, for one that comes after the page, and twice that if it is not expected
+_SERVED_S: Final = 0.25  # between offers, since a train for several children is announced some samples ahead
 _LATE_MOTES: Final = 10  # a smaller branch's unexpected report seldom comes, so it is listened for least
 
 
@@ -39,11 +37,12 @@ def _outcome_s(motes: int, has_voted: bool) -> float:
 
 def _report_s(motes: int, is_expected: bool, has_terms: bool) -> float:
     """How often a parent listens for the next report of a branch of so many `motes`, or 0 if it does not."""
+    offer_s = _offer_s(motes, False)
     if is_expected:
-        return _VOTES_S if has_terms else min(_offer_s(motes, False), _READINGS_S)
+        return min(max(offer_s, _READINGS_S), _VOTES_S) if has_terms else min(offer_s, _READINGS_S)
     if motes < _LATE_MOTES:
         return ASLEEP_S * (not has_terms)
-    return 2 * _VOTES_S if has_terms else max(_offer_s(motes, False), _READINGS_S)
+    return 2 * _VOTES_S if has_terms else max(offer_s, _READINGS_S)
 
 
 def add_meetings(branch: Branch, now_s: int, awaited: dict[int, float], partners: dict[int, float]) -> None:

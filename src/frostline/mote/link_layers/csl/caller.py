@@ -74,6 +74,7 @@ _WIDE_GUARD: Final = ticks(0.02)
 _WIDE_BACK_OFF: Final = 1_000
 _WIDE_BACK_OFF_MAX: Final = ticks(120)
 _NOTICE_PERIODS: Final = 6  # of sampling, for each neighbour to be told of a shared train
+_MET_NOTICE_PERIODS: Final = 3  # at dense meetings, where every sample is on a channel that suits the link
 _NOTICE_MAX: Final = ticks(3)
 _LEVEL_KEPT: Final = ticks(20)
 _TO_TRAIN: Final = CALL_TICKS + GAP  # from its call
@@ -99,7 +100,9 @@ class Caller:
         ]
         period = period_of(max(levels + [0]))
         channel = best_for_all([known[mote].channels for mote in motes])
-        free: float | None = station.clock.now + min(_NOTICE_PERIODS * period + 4 * GAP, _NOTICE_MAX)
+        are_met = all(0 < station.meeting_level(known[mote]) < _BRISK for mote in motes)
+        periods = _MET_NOTICE_PERIODS if are_met else _NOTICE_PERIODS
+        free: float | None = station.clock.now + min(periods * period + 4 * GAP, _NOTICE_MAX)
         while free is not None:
             shared = SendTrain(station, motes, cars[:TRAIN_FRAMES], free + 1, channel)
             free = station.agenda.clash(shared.start, shared.end)
