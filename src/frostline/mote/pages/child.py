@@ -212,6 +212,12 @@ class Child:
             self.sums = [self.sums[at] * (at == EARNING) for at in range(SUMS)]
             self.groups = []
 
+    def disown(self) -> None:
+        """Forget what the child wants, until it reports afresh. Its counts are kept, as are its votes."""
+        self.stop()
+        self.wants, self.kept, self.batches, self._awaited_until_s = [], [], 0, 0
+        self.takes_batches = False
+
     def _await(self) -> None:
         now_s, slowness = self._mote.now_s(), self._courier.ways.slowness
         self._recall_s, self._awaited_until_s = now_s + slowness * _RECALL_S, now_s + slowness * SILENCE_S

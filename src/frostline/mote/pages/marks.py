@@ -124,6 +124,15 @@ class Marks:
         """
         self._unsent[:] = self.known
 
+    def keep_voters(self, own: int) -> None:
+        """Forget the places that have neither voted nor been doubled, but for the mote's `own`."""
+        for chunk, known in enumerate(self.known):
+            kept = self.having[HOLDS][chunk] | self.having[DOUBLED][chunk]
+            kept |= (chunk == own // CHUNK_PLACES) << own % CHUNK_PLACES
+            self.heard -= count(known & ~kept)
+            for chunks in self.known, self._unsent, self.having[HERE]:
+                chunks[chunk] &= kept
+
     def _alike(self, chunk: int) -> tuple[int, int]:
         """Pick some unsent places of this chunk that all have the same marks. Return the marks and the
         places.
