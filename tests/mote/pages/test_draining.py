@@ -37,10 +37,10 @@ def leader(**forecast):
     return host
 
 
-def report_all(host, sums, old=0, affords=1_000):
-    """The other 2,999 motes report these sums, and send so many old readings."""
+def report_all(host, sums, old=0, affords=1_000, motes=3_000):
+    """The other motes report these sums, and send so many old readings."""
     rng, branch = Random(1), branch_of(host.mote)
-    report = report_for(branch.wave, 2, range(1, 3_000), HERE)
+    report = report_for(branch.wave, 2, range(1, motes), HERE)
     for place, value in sums.items():
         report.sums[place] = value
     readings = [sign_reading(bytes(32), one, 1, 0, rng.randbytes(PAYLOAD_BYTES)) for one in range(old)]
@@ -102,6 +102,27 @@ def test_the_flood_that_follows_a_healing_admits_about_a_page_however_much_was_s
     assert forecast.can_seal and 429 < admitted < 600 + stored / CERTAIN
 
 
+@pytest.mark.parametrize(("motes", "is_meeting"), [(2_005, False), (2_030, True)])
+def test_a_few_newcomers_to_a_part_that_cannot_seal_are_waited_for_and_bring_the_next_round_forward(
+    motes, is_meeting
+):
+    host = leader(can_seal=0, reach=2_000)
+    report_all(host, {}, motes=motes)
+    reported_s = host.clock_s
+    wait_for(host, lambda: told(host, Offer))
+    assert (host.clock_s > reported_s + 40) == is_meeting
+    assert (host.mote.rounds._timetable.due_in_s() < 6 * 60) == is_meeting
+
+
+def test_a_relay_that_has_spent_its_frames_still_sends_its_own_few_readings():
+    host = MoteHost()
+    for _ in range(3):
+        host.offer()
+    budget = host.mote.radio.budget
+    budget.charge(budget.bulk_left() - 100)
+    assert len(report_of(joined(host)).cargo) == 3
+
+
 def test_a_source_counts_the_readings_that_it_keeps_back_while_nothing_can_seal():
     host = MoteHost()
     for _ in range(3):
@@ -122,3 +143,5 @@ def test_pages_that_could_not_seal_are_not_taken_for_a_run_of_failures(could_sea
         serve(joined(host, nonce=nonce, forecast=forecast), forecast=forecast)
         tell(host, 1, Outcome(wave(nonce).name, 0, MOTES))
     assert host.mote.rounds._stakes.failures == failures
+    tell(host, 1, wave(11, outcomes=[Outcome(wave(10).name, 0, MOTES)]))  # of another part of the mesh
+    assert host.mote.rounds._stakes.failures == 1

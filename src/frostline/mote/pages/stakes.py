@@ -115,7 +115,7 @@ class _Stake:
     def __init__(self, name: bytes) -> None:
         self.name = name
         self.is_closed = self.has_terms = False
-        self.could_seal = True  # unless its terms say otherwise
+        self.could_seal = False  # by its terms
         self.joined_s = 0  # the first of its waves
         self.turn = 0
         self.is_echoed = False  # so that was before it was closed
@@ -144,7 +144,7 @@ class Stakes:
         self.hearsay = Hearsay(mote.state)
         self.late = LateSeals(mote)
         self._resends = Resends(mote)
-        self.failures = 0  # pages in a row that did not seal. A run of those that could not counts as one
+        self.failures = 0  # pages in a row that did not seal. Those that never could count as one
         self._relayed = 0  # rounds in a row in which this mote has passed a page on to many
         self.may_have_twin = False  # a page has named its id, and no other mote's has heard it alone since
         self._mote = mote

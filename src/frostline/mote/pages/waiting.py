@@ -53,17 +53,23 @@ class Waiting:
         forecast.fresh = min(1 + CERTAIN * 13 * room // (10 * fresh + 10), CERTAIN)
         forecast.old = min(1 + CERTAIN * left // (10 * self.old + 10), CERTAIN)
 
-    def drain_s(self, last: Forecast, page: int, affords: int, took_s: int, gathered_s: int) -> int:
-        """The seconds from this round's start to the next, or 0 if no backlog calls for an early one.
+    def is_backlog(self, last: Forecast, page: int, affords: int) -> bool:
+        """Whether enough readings wait for the next round to follow this one at once.
 
-        A `page` has so many readings, and relays had the frames for `affords`. The round `took_s` to fix its
-        page, of which its last flood took `gathered_s`, and the page will take about as long to spread.
-        A round costs relays the same calls however small its page is, so small pages are not hurried.
+        A `page` has so many readings, and relays had the frames for `affords`. A round costs them the same
+        calls however small its page is, so small pages are not hurried.
+        """
+        if last.is_draining:
+            return self.fresh + self.old > page // _LAST_SHARE and 2 * affords >= page
+        # A page of fresh readings can wait, as when all loggers have read at once.
+        return max(self.fresh - page, 0) + self.old > page // 2 and 3 * affords >= 2 * page
+
+    def next_round_s(self, took_s: int, gathered_s: int) -> int:
+        """The seconds from this round's start to its end, or 0 if a hurried round would come as soon.
+
+        The round `took_s` to fix its page, of which its last flood took `gathered_s`. The page will take
+        about as long to spread, and the next flood may begin while the last votes are on their way.
         """
         mote = self._mote
-        if last.is_draining:
-            is_worth_it = self.fresh + self.old > page // _LAST_SHARE and 2 * affords >= page
-        else:  # a page of fresh readings can wait, as when all loggers have read at once
-            is_worth_it = max(self.fresh - page, 0) + self.old > page // 2 and 3 * affords >= 2 * page
-        round_s = max(gathered_s + max(gathered_s, mote.crossing_s), _ROUND_MIN_S)
-        return (took_s - gathered_s + round_s) * (is_worth_it and round_s < mote.period_s - mote.sooner_s)
+        round_s = max(gathered_s + 2 * max(gathered_s, mote.crossing_s) // 3, _ROUND_MIN_S)
+        return (took_s - gathered_s + round_s) * (round_s < mote.period_s - mote.sooner_s)
