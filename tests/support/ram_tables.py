@@ -77,7 +77,7 @@ _COUNTED_ELSEWHERE = {
     # Constants
     *("Mote._handlers", "Store._streams"),
     # The bytes of messages, which `held_by_waves` weighs. Their fragments are made one at a time.
-    *("Transfer.data", "_Cars._data"),
+    *("Transfer.data", "Transfer.lead", "_Cars._data", "_Cars._lead"),
     # What follows from a page's terms
     *("Page._symbol_bytes", "Page._part_bytes"),
     # What the host takes after each call
@@ -229,7 +229,7 @@ def held_by_waves(mote: Mote) -> int:
         held += [*page.batches, *page._early.values(), *page._pieces.values()] if page else []
     held += [car for one in carrier.arrivals.messages for car in one.cars.values()]
     held += [message for _, _, message in carrier._undelivered]
-    held += [one.data for one in carrier.transfers if one.count]
+    held += [part for one in carrier.transfers if one.count for part in (one.lead, one.data)]
     return max(mote.rounds.held_bytes(), sum({id(one): len(one) for one in held}.values()))
 
 

@@ -5,7 +5,7 @@ from random import Random
 import pytest
 
 from frostline.formats.cargo import CARGO_BYTES, reading_in, weight_of
-from frostline.formats.hops import CAR_BYTES, FIRST_CAR, NO_ROOM
+from frostline.formats.hops import CAR_BYTES, DIGEST_BYTES, FIRST_CAR, NO_ROOM, Fragment
 from frostline.formats.limits import HOUR_S
 from frostline.formats.marks import HERE
 from frostline.formats.waves import Offer
@@ -17,6 +17,7 @@ from tests.support.scripted_round import (
     FORECAST,
     PARENT,
     changed,
+    hop_in,
     joined,
     offer_for,
     report_for,
@@ -155,3 +156,20 @@ def test_room_is_kept_for_the_rest_of_a_message_until_its_sender_falls_silent():
     assert rounds._courier._assemble(3, 20, b"digt" + b"u", True) == (b"", NO_ROOM | 2**20 - 1)
     host.wait(60)
     assert layer.train_room(3, 20) == 20
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_a_batch_of_the_page_is_not_copied_for_each_child_however_long_its_offer_is(seed):
+    """An offer with a census is too long for a call. A leader once left its round for four such copies."""
+    rng, host = Random(seed), joined()
+    courier, batch = host.mote.rounds._courier, rng.randbytes(rng.randrange(3_000, 4_000))
+    head, held = rng.randbytes(rng.randrange(60, 400)), courier.held_bytes()
+    host.sent.clear()
+    Transfer(courier, CHILD, Offer, head, bulk=batch, is_of_the_page=True)
+    assert courier.held_bytes() - held < 600
+    host.wait(0.1)
+    sent = [hop for frame in host.sent if (hop := hop_in(host.mote.keys.key, 0, frame))]
+    opening = next(hop.body for hop in sent if hop.kind is Offer)
+    cars = {hop.body[0]: hop.body[2:] for hop in sent if hop.kind is Fragment}
+    parts = [cars[FIRST_CAR + at] for at in range(opening[0])]
+    assert opening[2 + DIGEST_BYTES :] + b"".join(parts) == head + batch
