@@ -1,9 +1,15 @@
-# S88: seals are late after a leaky partition, a harsh landslide, harsh snow and a long backlog
+# S88: seals were late after a leaky partition and a harsh landslide
 
-**Found by** the weathers' benchmark and a run on many machines. It is open.
+**Found by** the weathers' benchmark.
 
-**How it shows.** [The weathers](../weathers-of-0-6-0.md) and [the run on many machines](../pages-on-many-machines.md) have the four cases. The leaky partition also shows among 80 motes at 400 readings an hour: on harsh ground, 96.7% and 96.0% of the covered readings were in time on seeds 1 and 2601. Among 300 motes at 800 an hour it was 82.5% and 89.5%, in runs that were cut at hour 15. Nearly all the late readings were of the hour after the leak.
+**How it showed.** After a leak among 80 motes, 96.7% and 96.0% of the owed readings were in time on two seeds of three. After a landslide among 3,000 it was 50.7%. [The weathers](../weathers-of-0-6-0.md) have both. Harsh snow and a partition's long backlog were listed under the same id, and had other causes.
 
-**What did not show it.** A grid of 48 motes kept the promise on two seeds, both with four nearly deaf motes and with a part that lost 93% of its frames for three hours.
+**The cause.** Motes that heard next to nothing led rounds, and everybody who heard them followed. That put off the sound rounds, spent the relays' frames, and left the next leader expecting too few motes.
 
-**Test.** `tests/known/test_leaky_partition.py`. The other three cases have shown only among 3,000 motes, and have no test of their own.
+**The fix.** A mote [ignores a leader whose last round reached far fewer motes](../who-leads.md) than its own did.
+
+**The cost.** A few motes that come back wait for the mesh's next round, which was two minutes later on average.
+
+**What is left.** One of eight new seeds of the leak was still late, since the leak had drained the relays on its ridge.
+
+**The tests.** `tests/mote/pages/test_who_leads.py` and `tests/mote/pages/test_leaky_partition.py`.
