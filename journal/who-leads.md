@@ -24,6 +24,7 @@ All runs are on the board. A *wide* round is one that a tenth of the motes joine
 | --- | --: | --- | --- | --: | --: |
 | harsh `landslide`, 10, 2601 | 3,000 | 50.7% in time | kept, with its backlog | 434, 144 | 20, 0 |
 | harsh `landslide`, 10, 3101 | 3,000 | | kept | 44 after | 22, 0 |
+| harsh `landslide`, 9, 3102 | 3,000 | | kept | 100 after | 18, 0 |
 | rough `landslide`, 10, 2601 | 3,000 | | kept | 23 after | 22, 0 |
 | harsh `fog`, 9, 2601 | 3,000 | kept | kept | 22, 22 | 22, 0 |
 | harsh `crew`, 7, 3101 | 3,000 | | kept | 52 after | 17, 0 |
@@ -62,8 +63,8 @@ So the rule costs two minutes there. A few motes that come back wait for the mes
 ## A decision that was sent only once
 The new draws of chance made a test in flicker fail, though one leader held the whole round. Its page sealed, but a sixth of the sources were not told. Where links fade, the decision went to a branch of under ten motes with no detour and no second try, so those sources waited for the next flood.
 
-It now goes as any other message does. On seven seeds of that test's scenario, 322 of 337 readings sealed in their first round, against 282.
+It now goes as any other message does. On seven seeds of that test's scenario, 322 of 337 readings sealed in their first round, against 282. Among 300 motes in harsh `flicker` the mean mote spent 201.7 mJ an hour against 200.2, and in `snow` the same.
 
 ## What is left
-- **A leak drains the relays on its ridge.** Both halves still follow each other's floods over links that carry too little, and two in five of those rounds are vain. On one of eight new seeds among 80 motes, the first two pages after the leak could afford 0 and 4 batches, and 94.5% were in time.
+- **A leak drains the relays on its ridge.** Both halves still follow each other's floods over links that carry too little, and a third of the wide rounds are vain. With this rule alone, one of eight new seeds among 80 motes had 94.5% in time, since the first two pages after the leak could afford 0 and 4 batches. With the work on backlogs, budgets and hazes too, seeds 3100 to 3110 all kept the promise.
 - **A leader that reboots loses its round,** and the heirs find out after 16 minutes. With a tenth of the motes rebooting every six minutes, no page sealed for two hours. Promise 7 counts so many motes as silent, and was kept.

@@ -10,6 +10,6 @@
 
 **The cost.** A few motes that come back wait for the mesh's next round, which was two minutes later on average.
 
-**What is left.** One of eight new seeds of the leak was still late, since the leak had drained the relays on its ridge.
+**On new seeds.** With this fix alone, one leak of eight was still late, since it had drained the relays on its ridge. With the other changes of the round, eleven of eleven were in time.
 
 **The tests.** `tests/mote/pages/test_who_leads.py` and `tests/mote/pages/test_leaky_partition.py`.
