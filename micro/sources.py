@@ -88,9 +88,11 @@ def image(*programs: Path) -> dict[Path, bytes]:
     """The files of a board, compiled."""
     mote = linked_modules(*programs)
     files = {name: path.read_text() for name, path in _unlinked().items()}
-    files |= {Path("frostline", name): mote.fronts[module] for module, name in _own().items()}
     files |= {Path(file): text for file, text in mote.texts.items()}
-    return {name.with_suffix(".mpy"): bytecode(str(name), source) for name, source in files.items()}
+    compiled = {name: bytecode(str(name), source) for name, source in files.items()}
+    # These only import. MicroPython keeps each file's name for good, so they all get the same one.
+    compiled |= {Path("frostline", name): bytecode("front", mote.fronts[one]) for one, name in _own().items()}
+    return {name.with_suffix(".mpy"): code for name, code in compiled.items()}
 
 
 def sizes() -> dict[str, int]:
