@@ -45,9 +45,9 @@ _WIDE_BATCH_READINGS = 50  # as in the surveys that carried the most, so such ba
 _FEW_MOTES, _SMALL_SITE_MOTES = 40, 300
 _SITE_BYTES, _SITE_BYTES_A_QUORUM, _SITE_BYTES_MAX = 46_000, 1_500, 120_000  # an hour
 _ALWAYS_ON_BYTES_MAX = 80_000  # where the radio has one channel, shorter fragments and no acknowledgements
-# That radio carries less where links lose three frames in ten, unless the site is too small to need relays.
+# That radio carries less on the worst links that promise 7 counts, which lose half of all frames.
 # A reading counts for its true length here. journal/bugs/s86-rates-that-cannot-seal.md has the rows.
-_LOSSY_BYTES, _LOSSY_BYTES_A_QUORUM, _LOSSY_BYTES_MAX, _TINY_MOTES = 30_000, 900, 64_000, 9
+_LOSSY_BYTES, _LOSSY_BYTES_A_QUORUM, _LOSSY_BYTES_MAX = 22_000, 750, 46_000
 _HEAD_BYTES, _READING_BYTES_MIN = 12, 32  # that a reading counts for besides its record, and in all
 _PERIOD_MIN_S = 6 * 60  # between pages, which bounds k where batches are narrow
 # A lower quorum asks more rank of every link. Beyond small basins, it takes this one to carry so many.
@@ -386,7 +386,7 @@ def _is_carried_at_its_quorum(survey: Survey) -> bool:
 
 def _is_carried_on_lossy_links(survey: Survey) -> bool:
     """Whether the rate is within the further limit of a small site whose radio is always on."""
-    if survey.link_layer != DIRECT or survey.deployed <= _TINY_MOTES or not _carried_as_a_small_site(survey):
+    if survey.link_layer != DIRECT or not _carried_as_a_small_site(survey):
         return True
     most_bytes = _LOSSY_BYTES + _LOSSY_BYTES_A_QUORUM * survey.quorum
     if 3 * survey.quorum >= 2 * survey.deployed:  # so few subtrees are large enough to need a whole page
