@@ -1,5 +1,7 @@
 """Open bugs of rates that a survey is promised and cannot carry."""
 
+from dataclasses import replace
+
 import pytest
 
 from frostline.formats.survey import Survey
@@ -13,13 +15,14 @@ pytestmark = pytest.mark.long
 
 
 @known_bug("S86")
-def test_the_highest_rate_of_a_site_of_twelve_seals_in_time_on_links_that_lose_half_of_all_frames(tmp_path):
+def test_the_highest_rate_of_a_small_site_of_boards_seals_in_time_on_links_that_lose_half(tmp_path):
     def is_allowed(k):
-        return is_accepted(Survey("", 12, k, DEFAULT_PROTOCOL, bytes(32), 6, 6, 4, flash_bytes=4 << 20))
+        survey = Survey("", 25, k, DEFAULT_PROTOCOL, bytes(32), 6, 13, 8, flash_bytes=4 << 20)
+        return is_accepted(replace(survey, link_layer="csl"))
 
     k = last_that(1, 5_000, is_allowed)
-    survey = {"k": k, "quorum": 6, "holders": 4, "window_hours": 6, "flash_bytes": 4 << 20}
-    run = play_site(tmp_path, grid(12, 0.5), in_turn(range(12), k, 0, 5), hours=5, **survey)
+    survey = {"k": k, "quorum": 13, "holders": 8, "window_hours": 6, "flash_bytes": 4 << 20}
+    run = play_site(tmp_path, grid(25, 0.5), in_turn(range(25), k, 0, 5), "board", hours=5, **survey)
     with promised():
         assert share_within(90, offered(run, 0, 3.5)) >= 0.99
 

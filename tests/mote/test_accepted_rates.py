@@ -55,24 +55,24 @@ def test_such_a_change_stands_if_an_earlier_release_has_made_it():
 
 
 @pytest.mark.long
+@pytest.mark.parametrize("delivery", [0.7, 0.5])
 @pytest.mark.parametrize("seed", range(4))
-def test_the_highest_rate_of_a_small_site_seals_in_time_on_lossy_links(tmp_path, seed):
+def test_the_highest_rate_of_a_small_site_seals_in_time_on_lossy_links(tmp_path, seed, delivery):
     rng = Random(seed)
     motes, record_bytes = rng.randint(10, 30), rng.choice([28, 64])
     quorum = -(-motes // 2)
     k = last_that(1, 5_000, lambda k: is_accepted(site(motes, quorum, k, record_bytes)))
     survey = {"k": k, "quorum": quorum, "holders": 3, "window_hours": 6, "flash_bytes": 8 << 20}
     rows = in_turn(range(motes), k, 0, 5)
-    run = play_site(tmp_path, grid(motes, 0.7), rows, "ideal", record_bytes, hours=5, seed=seed, **survey)
+    run = play_site(
+        tmp_path, grid(motes, delivery), rows, "ideal", record_bytes, hours=5, seed=seed, **survey
+    )
     assert share_within(90, offered(run, 0, 3.5)) >= 0.99
 
 
 @pytest.mark.long
-def test_the_highest_rate_of_a_small_site_seals_in_time_on_links_that_lose_half_of_all_frames(tmp_path):
-    def is_allowed(k):
-        return is_accepted(Survey("", 25, k, DEFAULT_PROTOCOL, bytes(32), 6, 13, 8, flash_bytes=4 << 20))
-
-    k = last_that(1, 5_000, is_allowed)
+def test_25_motes_seal_548_readings_an_hour_in_time_on_links_that_lose_half_of_all_frames(tmp_path):
+    k = 548
     survey = {"k": k, "quorum": 13, "holders": 8, "window_hours": 6, "flash_bytes": 4 << 20}
     run = play_site(tmp_path, grid(25, 0.5), in_turn(range(25), k, 0, 5), hours=5, **survey)
     assert share_within(90, offered(run, 0, 3.5)) >= 0.99

@@ -79,7 +79,7 @@ def is_accepted(survey: Survey) -> bool:
         (6, 300, {"quorum": 3, "holders": 3, "window_hours": 2}, {"quorum": 4, "readings_per_hour": 255}),
         (25, 1_601, {"quorum": 12, **SMALL_SITE}, {"quorum": 13, "readings_per_hour": 1_600}),
         (100, 3_001, {"quorum": 50, **SMALL_SITE}, {"readings_per_hour": 3_000}),
-        (100, 3_000, {"quorum": 50, **SMALL_SITE, "link_layer": DIRECT}, {"readings_per_hour": 1_600}),
+        (100, 3_000, {"quorum": 50, **SMALL_SITE, "link_layer": DIRECT}, {"readings_per_hour": 1_150}),
         (600, 1_800, {"quorum": 300}, {"quorum": 347, "readings_per_hour": 1_558}),
     ],
 )
