@@ -3,9 +3,10 @@
 import pytest
 
 from frostline.formats.limits import HOUR_S
-from frostline.formats.waves import CALLS, DETOURED, MOTES, SUMS, TRIES, UNHEARD
+from frostline.formats.waves import CALLS, DETOURED, FRESH, MOTES, SUMS, TRIES, UNHEARD
 from frostline.mote.link.neighbours import NeighbourTable
 from frostline.mote.pages.weather import is_fading, is_foggy, is_hazy, is_lossy_ground, is_sparse
+from tests.support.mote_host import MoteHost
 from tests.support.scripted_round import FORECAST, changed
 from tests.support.small_mesh import small_mesh
 
@@ -62,6 +63,21 @@ def test_a_haze_lowers_only_links_whose_ratings_do_not_show_it(prr, is_lowered):
     assert (links.clarity < 0.7, links.clarity == 1) == (is_lowered, not is_lowered)
     links.note_haze(False)
     assert links.clarity == 1
+
+
+@pytest.mark.parametrize("is_hazy", [False, True])
+def test_a_haze_brings_the_next_round_forward_if_a_third_of_a_page_has_gathered(is_hazy):
+    host = MoteHost()
+    rounds = host.mote.rounds
+    rounds._start_turn()
+    branch, tally = rounds._owner._wave
+    branch._own_sums[FRESH] = readings = rounds._mote.page_readings // 2
+    rounds._timetable.forecast.reach = branch.wave.forecast.reach = 1
+    host.mote.radio.neighbours.typical_prr = 0.9
+    host.mote.radio.neighbours.note_haze(is_hazy)
+    closing = rounds._owner._new_closing(branch, tally)
+    closing.can_seal = True
+    assert closing._should_hurry(readings) == is_hazy
 
 
 @pytest.mark.long
