@@ -42,7 +42,7 @@ The storms must run on the source. On the compiled build their spies are never c
 ## Every seed that failed
 | seed | promise | cause |
 | --- | --- | --- |
-| rounds 4, 20, 59008 and 59012 | 7 | [S70](bugs/s70-fetched-readings-seal-late.md), which is open. Every late reading had been fetched |
+| rounds 4, 20, 59008 and 59012 | 7 | [S70](bugs/s70-fetched-readings-seal-late.md), which was open then. Every late reading had been fetched |
 | rounds 12 | a lone mote refills | [S71](bugs/s71-no-refill-at-the-highest-rates.md). Mended, and the seed passes |
 | changes 38004, backlog 31005 | 1 | [S73](bugs/s73-a-flipped-bit-hides-a-late-seal.md). Mended, and both keep that promise |
 | backlog 31005 | a lone mote refills | Most likely S4. The source copied five pages, and its own readings filled its flash six hours later. The erasure was not traced |

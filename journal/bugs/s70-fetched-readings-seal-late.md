@@ -17,10 +17,10 @@ The table has one run of each on a rough reference basin, with no fault. The fli
 
 In the last two, over 1% had not sealed by the end.
 
-## Why it is open
-These readings are in the archive and on their sources, so the delay costs the least that a late seal can. Two mends are possible, and neither has been tried.
+## The fix
+Those readings are now [a backlog that drains](../draining-a-backlog.md). Once half a page of old readings waits, each round starts as the last ends, and old readings take all the frames that fresh ones leave.
+On three more seeds with 60 motes, no reading was late. With 100 motes, 9 of 9,000 were late on one seed of three, and none on the others.
 
-- A fetched reading that is still young could take all the frames that fresh ones leave. But frames come back only after an hour, so that may make the next fresh readings late.
-- Promise 7 could give fetched readings the wait of a backlog.
+**What it costs.** Relays spend the same frames sooner. A survey so busy that its rounds already overlap does not drain, and there old readings still take half. That case was not played.
 
-The test is in `tests/known/test_sealing.py`.
+`test_readings_that_a_flight_has_fetched_seal_in_time_near_the_highest_rate` in `tests/mote/pages/test_fetched_last.py` shows it.
