@@ -13,6 +13,7 @@ import click
 from frostline.errors import UserError
 from frostline.sim.bytecodes import Bytecodes
 from micro import interpreter, programmer, sources
+from micro.bundling import bundled
 
 _AMPLE_KB = 1_024
 _script = click.argument("script", type=click.Path(exists=True, dir_okay=False, path_type=Path))
@@ -46,7 +47,7 @@ def show(file: str) -> None:
 @main.command()
 def explain() -> None:
     """Put the source's names into a traceback from the small host, which is read from the input."""
-    click.echo(sources.linked_modules().explained(sys.stdin.read()), nl=False)
+    click.echo(bundled(sources.linked_modules()).explained(sys.stdin.read()), nl=False)
 
 
 @main.command()

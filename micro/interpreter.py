@@ -9,6 +9,7 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 from threading import Lock
 
+from micro.bundling import bundled
 from micro.sources import HERE, image, linked_modules
 
 HEAP_KB = 600  # of the 64-bit build, with the code in it: about what fits an nRF52840 (docs/porting.md)
@@ -36,7 +37,7 @@ def under_micropython(script: Path, *arguments: str | Path, heap_kb: int = HEAP_
         try:
             return _output_of(command, {"MICROPYPATH": f":{folder}"})
         except Failed as error:
-            raise Failed(linked_modules(*programs).explained(str(error))) from None
+            raise Failed(bundled(linked_modules(*programs)).explained(str(error))) from None
 
 
 def under_cpython(script: Path, *arguments: str | Path) -> str:

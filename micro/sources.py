@@ -9,6 +9,7 @@ from tempfile import TemporaryDirectory
 
 import mpy_cross
 
+from micro.bundling import bundled
 from micro.joining import Joined, joined
 from micro.linking import linked
 
@@ -86,7 +87,7 @@ def linked_modules(*programs: Path) -> Joined:
 
 def image(*programs: Path) -> dict[Path, bytes]:
     """The files of a board, compiled."""
-    mote = linked_modules(*programs)
+    mote = bundled(linked_modules(*programs))
     files = {name: path.read_text() for name, path in _unlinked().items()}
     files |= {Path(file): text for file, text in mote.texts.items()}
     compiled = {name: bytecode(str(name), source) for name, source in files.items()}
@@ -96,9 +97,10 @@ def image(*programs: Path) -> dict[Path, bytes]:
 
 
 def sizes() -> dict[str, int]:
-    """The bytes of each file of `needed()` on a board."""
-    compiled, files = image(), linked_modules().files
-    return {name: len(compiled[Path(f"{files[module_of(name)]}.mpy")]) for name in needed()}
+    """The bytes of each file of `needed()` on a board, before it is bundled."""
+    mote = linked_modules()
+    files = {name: mote.files[module_of(name)] for name in needed()}
+    return {name: len(bytecode(file, mote.texts[file])) for name, file in files.items()}
 
 
 def faults(name: str) -> list[str]:
