@@ -11,30 +11,35 @@ An independent test of the verdicts raised a survey's records from 12 bytes to 6
 ## The fix
 Longer records now have their rate checked afresh. A change that was made already stands, since motes may have it. A scenario is checked on the radio that will play it.
 
-A small site of ten motes or more whose radio is always on may have 30,000 bytes an hour, and 900 more for each mote of its quorum. A quorum of two thirds of the motes allows a quarter more, and the most is 64,000. A reading counts for its record and 12 bytes. `survey new`, `survey change`, merges and `plan` keep to that. A scenario may begin with the earlier limit, since it has its own links.
+On a radio that is always on, the round carries about twice as much where links lose half of their frames:
 
-The round was not changed to carry more. At 861 readings an hour a page alone fills about 600 frames an hour, and a relay that forks on such links needs more than its 1,500.
+- A burst of fragments is followed by [parities](../lossy-links.md#parities), so it seldom needs repair, and several children share the repairs.
+- A mote that has spent many frames waits its whole toll before it passes a flood on, and the leader's neighbourhood calls all its links that are about as good as the usual. Otherwise the same relays were chosen until they were dry.
+
+What it still cannot carry is refused. A small site whose radio is always on may have 22,000 bytes an hour, and 750 more for each mote of its quorum. A quorum of two thirds of the motes allows a quarter more, and the most is 46,000. A reading counts for its record and 12 bytes. `survey new`, `survey change`, merges and `plan` keep to that. A scenario may begin with the earlier limit, since it has its own links.
+
+That costs such sites a third to a half of the rate that 0.6.0 accepted. Parities cost a relay some sums, and only on links that deliver under three quarters.
 
 ## The measurements
-Each cell is one run of six hours on a grid, where a mote hears the eight around it and links lose 30%. The share is of the readings that sealed within 90 minutes.
+The runs last five hours, on a grid where a mote hears the eight around it, and every link loses half. Records have 64 bytes. The share is of the readings that sealed within 90 minutes, with a figure for each seed.
 
-| motes, quorum, bytes | the earlier limit | in time | the highest rate tried that kept up | the limit now |
+| motes, quorum | readings an hour | before | with parities | and with whole tolls |
 | --- | --: | --: | --: | --: |
-| 8, 4, 12 | 1,625 | 100% | 1,625 | 1,625 |
-| 8, 4, 64 | 510 | 100% | 510 | 510 |
-| 12, 6, 64 | 510 | 91.5% | 473 | 465 |
-| 12, 6, 28 | 1,020 | 77.1% | 900 | 885 |
-| 25, 8, 64 | 763 | 61.8% | 534 | 489 |
-| 25, 13, 64 | 861 | 68.5% | 650 | 548 |
-| 25, 13, 28 | 1,637 | 71.1% | 1,391 | 1,042 |
-| 40, 20, 64 | 1,000 | 67.9% | 700 | 631 |
-| 64, 32, 28 | 2,000 | 77.6% | 1,470 | 1,470 |
-| 100, 50, 64 | 1,052 | 97.8% | 842 | 842 |
+| 25, 13 | 548 | 47.7% | 100%, 99.9%, 100% | |
+| 6, 4 | 411, the limit | | 73.6%, 74.1% | 100%, 100% |
+| 12, 6 | 348, the limit | | 66.3%, 100%, 100% | 100% in all three |
+| 25, 17 | 571, the limit | | 100% | 100% |
+| 40, 20 | 486, the limit | | 99.9% | 100% |
+| 64, 32 | 605, the limit | | 100% | 99.6% |
+| 12, 6 | 465 | | 61.0% | |
+| 64, 32 | 773 | | 68.6% | |
 
-Eight sites of 12 to 45 motes with a quorum of two thirds kept up at their limits. The board kept up at its limits in such runs of 12, 25, 40 and 64 motes, so those stay.
+Sites of 6 to 9 motes at 33,600 bytes an hour, which is over their limit, were late in 2 of 12 runs. Sparing small branches when the page is sized gained nothing.
+
+The limits are fitted to such runs, and leave little margin. Before the tolls, 100 motes at 1,150 readings of 28 bytes had 98.7% in time, and that was not played again.
 
 ## What is still open
-Promise 7 counts links that lose half of their frames. On those, 25 motes whose radios are always on sealed only 57% in time at 300 readings an hour. The board kept up with 430, and not with 650. Limits so low would refuse most busy sites, so the round must first waste fewer frames on such links, as for S1.
+The board's limits are as in 0.6.0, and hold where links lose three frames in ten. Where they lose half, 25 boards kept up with 548 readings an hour and not with 712, and their limit is 861.
 
 ## The tests
 They are in `tests/mote/test_accepted_rates.py`, and the open part's is in `tests/known/test_rates.py`.
