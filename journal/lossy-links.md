@@ -33,7 +33,7 @@ Each row is one run on harsh ground, with the loss from hour 1.3 to 5.3. Those o
 
 The last three rows also have the other changes of the round that were made meanwhile, so they do not show what each step gains by itself.
 
-With 500 motes, `flicker` and `squall` stayed at 100%. A first version took the onset of `fog` for a haze, and had 63% against 70%. The final thresholds had 86%.
+With 500 motes, `flicker` and `squall` stayed at 100%. A first version took the onset of `fog` for a haze, and had 63% against 70%. With a stricter test for a haze it had 86%.
 
 Each mote's own count of tries was not tried as the judge. It rests on about five calls a round, so calm motes would often be wrong.
 
@@ -45,5 +45,5 @@ A burst is now followed by enough sums of its fragments (`mote/pages/parity.py`)
 - **The round in which the loss begins.** It was planned for calm weather. It took 22 to 37 minutes, and failed in two of the five runs of 3,000 motes that were followed. Its readings are the largest group of those that are still late.
 - **Deaf hubs make quiet rounds slow.** They close after 500 to 700 seconds, and the successor then starts early. That cost energy and not seals. A round after many unheard calls should not be quiet.
 - **A deaf hub's own readings** are late in about 0.1% of all.
-- **Fog,** in which 60% are lost, still seals about a third of the load while it lasts.
+- **Fog,** in which 60% are lost, still seals under half of the load while it lasts.
 - **The board has no parities.** Its fragments carry no head that could mark one, and its losses come in bursts.

@@ -118,3 +118,20 @@ Of the 20 torture seeds on the cc2420 that had been late at some time, five were
 **What stays open.** At 300 motes and 0.5, relays still run out of frames.
 The six busiest sent 6,100 calls and 2,215 codewords in 2.5 hours, and 18% of the calls were acknowledged. The round's own `Ack` was 22% of them, and `RankReport` 14%.
 Both are answers that are asked for again if lost, so a third trial gave them two tries each. On seeds 1 and 3, 48% and 57% sealed in time without it, 66% and 46% with brief `Ack`s, and 22% and 66% with both. So it was left out.
+
+## On a radio that is always on
+
+### How it showed
+The project's own tests found it. With every link losing half, 1,200 motes at 800 readings an hour sealed many readings late. On a busy site of twelve, three outlying motes with poor links made over a quarter of the others' readings late.
+
+### The cause
+On a radio that is always on, each long message took about six repairs, and each repair six frames to ask for. Relays spent more on asking than on the readings, and so could afford only small pages.
+
+### The fix, and its cost
+A burst on a lossy link is followed by [parities](../lossy-links.md#parities). Both cases now seal in time, the small one on three seeds and the large one on the one that was played. A sender works out about one sum for each fragment, and only on such links. A mote of 0.6.0 ignores them.
+
+### What is still open
+300 motes on the cc2420, which sleeps and has no parities, are still late where every link loses half.
+
+### The tests
+They are in `tests/mote/pages/test_parity.py`, `tests/mote/test_poor_links.py` and `tests/mote/test_accepted_rates.py`. The open part's is in `tests/known/test_sealing.py`.

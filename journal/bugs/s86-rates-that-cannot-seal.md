@@ -18,7 +18,7 @@ On a radio that is always on, the round carries about twice as much where links 
 
 What it still cannot carry is refused. A small site whose radio is always on may have 22,000 bytes an hour, and 750 more for each mote of its quorum. A quorum of two thirds of the motes allows a quarter more, and the most is 46,000. A reading counts for its record and 12 bytes. `survey new`, `survey change`, merges and `plan` keep to that. A scenario may begin with the earlier limit, since it has its own links.
 
-That costs such sites a third to a half of the rate that 0.6.0 accepted. Parities cost a relay some sums, and only on links that deliver under three quarters.
+That costs such sites a fifth to a half of the rate that 0.6.0 accepted. Parities cost a relay some sums, and only on links that deliver under three quarters.
 
 ## The measurements
 The runs last five hours, on a grid where a mote hears the eight around it, and every link loses half. Records have 64 bytes. The share is of the readings that sealed within 90 minutes, with a figure for each seed.
