@@ -31,6 +31,9 @@ All runs are on the board. A *wide* round is one that a tenth of the motes joine
 | harsh `blackout`, 7, 3101 | 3,000 | | kept | 14 after | 13, 0 |
 | harsh `reboots`, 8, 3101 | 3,000 | | kept | 23 after | 22, 1 |
 | harsh `deaths`, 8, 3101 | 3,000 | | kept | 52 after | 19, 0 |
+| rough `crew`, 5, 3102 | 3,000 | | kept | 31 after | 13, 0 |
+| rough `blackout`, 6, 3102 | 3,000 | | kept | 10 after | 10, 0 |
+| rough `deaths`, 7, 3102 | 3,000 | | kept | 14 after | 14, 0 |
 | harsh `flap-slow`, 16, 2601 | 300 | kept | kept | 70, 71 | 66, 2 |
 | harsh `flap-fast`, 16, 2601 | 300 | kept | kept | 47, 52 | 49, 3 |
 | harsh `leak`, 15, seeds 1, 2 and 2601 | 80 | two of three late | all kept | 158 to 211, 57 to 60 | 45 to 47, 18 to 21 |
