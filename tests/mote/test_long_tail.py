@@ -9,6 +9,7 @@ from unittest.mock import patch
 import pytest
 
 from frostline.formats.marks import CHUNK_PLACES
+from frostline.mote.link_layers.csl.channels import AWAKE
 from frostline.mote.pages.branch import Branch
 from frostline.mote.pages.flood import Flood
 from frostline.mote.pages.meetings import add_meetings
@@ -109,3 +110,18 @@ def test_the_way_to_the_next_leader_listens_for_the_outcome_though_it_has_no_rea
     with patch.object(Owner, "_decide", note_decision):
         simulator.run()
     assert len(listened) > 3 and all(listened)
+
+
+@pytest.mark.long
+def test_a_worn_mote_that_has_reported_still_answers_the_flood(tmp_path: Path) -> None:
+    """Unanswered calls are how a round learns of bad weather."""
+    levels, call = [], Flood._call_next
+
+    def note_call(flood: Flood) -> None:
+        if flood.is_quiet and flood._waiting and not flood.is_busy:
+            levels.append(flood._mote.radio.layer.station.sampler.level)
+        call(flood)
+
+    with patch.object(Flood, "_call_next", note_call):
+        play_with_tolls(tmp_path / "run", 64, 3, lambda _, mote: mote % 16 < 2)
+    assert levels and max(levels) <= AWAKE
