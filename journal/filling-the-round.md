@@ -46,6 +46,8 @@ On basins 2 and 3, offered 4,200, the mesh sealed 2,500 to 3,500 in each half of
 [The runs of the release](rate-and-energy.md) add three more basins, the processor, the cc2420 and 20,000 motes.
 
 ## What binds
+[A later ledger](ledger-of-frames.md) counts these frames, and has overtaken some of these figures.
+
 **The frames of forks, beside the calls of every turn.** A relay may plan with about 1,150 frames an hour. Thirteen turns take 270 of them at any mote, before it carries a byte. A fork near the leader then pays 550 for one full page, so a mote that was a relay within the hour cannot be one.
 No mote knows during the flood whether it will be a fork. So the least of some 75 relays sets each page, while the mean mote spends under a third of its budget.
 
