@@ -7,7 +7,7 @@ This page counts where that relay's frames go, and removes what it can. **The me
 Figures are of 3,000 motes on the board and rough ground, with loggers that read at once. Basin 3101 was tuned on. Each row is one run unless it says otherwise, and **two runs of one design differ by a tenth or more.**
 
 ## The ledger
-A tap on the air sorted every frame, and a probe read each tree as its page closed. `benchmarks.frames` keeps the tap. These are of cee0b594 on basin 3101, offered 5,000 an hour.
+A tap on the air sorted every frame, and a probe read each tree as its page closed. `benchmarks.frames` keeps the tap. These are of cee0b594 on basin 3101, offered 5,000 an hour. They are means of three early rounds, which had ten forks.
 
 | frames in one round, with a full page of 390 readings or 243 fragments | the mean mote | a relay of over 500 motes, with one large child | a fork, with two |
 | --- | --: | --: | --: |
@@ -21,7 +21,7 @@ A tap on the air sorted every frame, and a probe read each tree as its page clos
 | all, with outcomes and lists of links | 38 | 443 | 591 |
 | for each reading sealed | 0.10 | 1.14 | 1.52 |
 
-A fragment is 98% payload, and repeats are a tenth of a fork's fragments at most on that basin, and a fifth on another. So neither fuller frames nor parities had much to gain. Control is three tenths of a relay's frames.
+A fragment is 98% payload, and repeats are 8% of a fork's fragments on that basin, and 15% on another. So neither fuller frames nor parities had much to gain. Control is three tenths of a relay's frames.
 
 **The three poorest relays of a round had spent 850 frames** when its page closed: 183 on floods, 265 on reports and readings, 290 on pages and 82 on answers. Nearly all had relayed for some hundreds of motes earlier in the hour. The very poorest was mostly a fork within seven hops of the leader.
 
@@ -35,7 +35,7 @@ A fragment is 98% payload, and repeats are a tenth of a fork's fragments at most
 | **A candidate for leader pays for the frames that all the motes of its region have spent** | It paid only for the relays above it, and the flood goes round spent motes, so those were never seen. Where a leader's first two rings had spent over 750, most pages had under 270 readings. Under 650 most were full | Offered 6,000, the first hour sealed 4,436 and not 3,870. After 90 minutes the lead was only 200, **so its lasting gain is not shown** |
 | The answer that a whole train has come is not acknowledged, in a calm and busy survey | Its sender asks again anyway. That takes two seconds, which a quiet round cannot spare | A relay's acknowledgements of answers fell from 18 a round to 3, and a fork's from 26 to 7 |
 | A relay plans boldly by the mesh's weather, and not by its own last calls | A leader's calls collide, so leaders took themselves to be in bad weather | by arithmetic, such a mote affords a fifth more |
-| No toll in a survey's first round | All motes had paid 250 frames for soundings, against a usual load of none | that round closed after 243 s and not 295 in one run, and no sooner in two |
+| No toll in a survey's first round | All motes had paid 250 frames for soundings, against a usual load of none | that round closed after 237 to 299 s in five runs, and had taken 295 in two |
 | A call after a long toll has two tries, and not four | Its neighbour has mostly joined, and dozes | 0.2 frames a round at the mean mote, which is within the noise |
 
 ## How far it came
@@ -46,7 +46,7 @@ A fragment is 98% payload, and repeats are a tenth of a fork's fragments at most
 | basin 3102, cee0b594 | 3,763 | 4,222 | |
 | the same, now | 4,205 | 4,986 | 4,632 |
 
-"Now" also has the other changes of the round up to that day's parities. None of the 91 pages failed, and no reading was late, but the third hour at times had too few readings waiting to fill its pages.
+"Now" also has some of this release's other changes to the round. None of the 91 pages failed, and no reading was late, but the third hour at times had too few readings waiting to fill its pages.
 On basin 3103, 4,500 an hour were played for 2.8 hours, decoded and checked. All the owed readings sealed in time, no promise was breached, and a random 501 motes decoded.
 
 ## What lost
@@ -71,13 +71,13 @@ Two ideas were not built. To answer no complete train at all would spare a relay
 
 ### Wrong guesses
 - **That shared trains are often missed.** In step, a child loses 6% of one. Serving a fork's smaller child apart would spare about 7% at a third of the forks.
-- **That a fresh leader has a fresh neighbourhood.** The same dozen hubs led again and again, amid motes that had spent 900.
+- **That a fresh leader has a fresh neighbourhood.** Leaders that had spent 600 stood amid motes that had spent 900.
 
 ## What still stands in the way
 **One fork still cuts nearly half of the pages.** In 38 of 87 rounds some relay afforded under 390 readings, and half of those relays were within three hops of the leader. The second poorest often affords half as much again. No toll avoids that fork for less time than it gains.
 
 **A page has about 400 readings, and closes 200 s after its round begins.** That is 7,200 an hour if no page is cut and no round waits. Rounds came 15 times an hour with 325 readings, so 6,000 needs nearly every page full.
 
-**A round costs every mote 20 frames of control, and 8 of those are the flood's.** Three quarters of the flood's calls go to motes that have already joined. So more rounds of smaller pages carry no more.
+**A round costs every mote 20 frames of control, and 8 of those are the flood's.** Among 1,000 motes, three quarters of the flood's calls go to motes that have already joined. So more rounds of smaller pages carry no more.
 
 The next step would be to relieve the one poorest fork once the tree is known, by moving its smaller branch to another parent before the page comes.
