@@ -46,8 +46,13 @@ These are 50 rounds, from hour 2.3 to hour 25:
 | --- | --: | --: | --: |
 | before | 502 | 65.9 | 97.2 |
 | the first two changes, with the wait for an answer still 6 s | 383 | 64.3 | 91.4 |
+| the first four, before the mend of the false weather below | 347 | 64.0 | 92.2 |
 
 **So dense samples cost nothing in all.** A tenth of the motes have a branch of 30 or more, and all the others stop sampling sooner.
+
+## False weather
+In the last of those runs, 9 rounds of 50 were not quiet, against 3 before. A worn mote now reported after 7 s and went back to standby, and a neighbour that joined later called it in vain.
+After hour 10 up to 8% of the flood's calls went unheard, where it had been 1 to 4%. That is where a leader takes the weather to be bad. So a mote now stays awake until it has exchanged a call with each neighbour, though it has reported.
 
 ## What it costs
 **A few motes miss each page.** The leader already closed a page with up to 1% of the motes missing, but now some nearly always are: 2 to 13 at the median, and 63 in the worst of 50 rounds, where it was 159 before. They still store and vote, and their readings go 27 minutes later.
@@ -73,9 +78,9 @@ The twelve harsh weathers kept every promise that was checked on 300 motes, over
 **A wrong guess:** that parents waited for children which had taken another parent. No traced stall was of that kind.
 
 ## What still stands in the way
-The target of 200 s is missed: it takes about 220 to 250 s in a survey's first hours, and about 300 s once motes are worn.
+The target of 200 s is missed: it takes about 220 to 250 s in a survey's first hours, and about 350 s once motes are worn.
 
-- **The tolls.** The last mote joins at 55 to 65 s in the first hours, and at 80 to 150 s later, in a tree of 55 to 75 hops where 35 would do. That is the price of the busiest motes' energy.
+- **The tolls.** The last mote joins at 55 to 65 s in the first hours, and at 80 to 150 s after the eighth hour, in a tree of 55 to 75 hops where 35 would do. That is the price of the busiest motes' energy.
 - **The way up takes 45 s:** 7 s in which the last leaf stays awake for its neighbours, and then 45 hops of 0.8 s.
 - **The way down takes 90 s.** A relay cannot send while it receives, so a hop takes the page's 1.3 s. Forks take 25 s in all, and the last three hops to a leaf 12 s.
 - **A lost answer to the flood over a link that works on one channel only.** The parent does not know that it has a child, and does not listen for it. It once held up 671 motes for two minutes. In 4 of 77 rounds, 3 to 11 motes did not store the page, and the two that were traced were of this kind. Before, 1 to 5 did not in 4 of 49.
