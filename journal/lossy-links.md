@@ -30,8 +30,11 @@ Each row is one run on harsh ground, with the loss from hour 1.3 to 5.3. Those o
 | | known by its first round, 10.3 hours | 99.2% | 88.0% | 526 | 120 to 161 |
 | | and rounds come sooner in it, 7 hours | 99.9% | 95.8% | 424 | 134 to 139 |
 | 3,000, 3104 | as the row before last | 99.5% | 92.0% | 470 | 101 to 130 |
+| 3,000, 2601 | the same, on the season itself for 20.5 hours | 96.8% | 85.9% | 445 | 113 to 183 |
 
-The last three rows also have the other changes of the round that were made meanwhile, so they do not show what each step gains by itself.
+In those hours of that season, cee0b594 had 72.2%. The final code was not played on it, so **the target of 99% is not shown**.
+
+The last four rows also have the other changes of the round that were made meanwhile, so they do not show what each step gains by itself.
 
 With 500 motes, `flicker` and `squall` stayed at 100%. A first version took the onset of `fog` for a haze, and had 63% against 70%. With a stricter test for a haze it had 86%.
 
@@ -42,7 +45,8 @@ On a radio that is always on and loses half of its frames, 60% of all frames ask
 A burst is now followed by enough sums of its fragments (`mote/pages/parity.py`). Ten messages of 20 fragments then took 36 questions, and not 197. [The page on S86](bugs/s86-rates-that-cannot-seal.md) has the rates.
 
 ## What still stands in the way
-- **The round in which the loss begins.** It was planned for calm weather. It took 22 to 37 minutes, and failed in two of the five runs of 3,000 motes that were followed. Its readings are the largest group of those that are still late.
+- **Pages that fail in a haze.** On seed 2601, five of about 24 ended with too few votes, and were not traced. Two in a row made 230 readings late, and one after a slow first round 140. That run did not yet bring rounds forward, which is meant for this case.
+- **The round in which the loss begins.** It was planned for calm weather. It took 22 to 37 minutes, and failed in two of five runs on seeds 3101 to 3104.
 - **Deaf hubs make quiet rounds slow.** They close after 500 to 700 seconds, and the successor then starts early. That cost energy and not seals. A round after many unheard calls should not be quiet.
 - **A deaf hub's own readings** are late in about 0.1% of all.
 - **Fog,** in which 60% are lost, still seals under half of the load while it lasts.
