@@ -47,6 +47,19 @@ Files, globals and attributes are looked up in different places, so they share t
 The next doubling of the table of names is now 740 names away, and a new global costs no name while there are more attributes than globals, or the reverse.
 Tests put the source's names back into a traceback, and `python -m micro explain` does so for the small host.
 
+## Bundles
+The work on the round's speed used up the slack again, and both tests of the heap failed. These rows are of all the mote's files, loaded by their own names.
+
+| c9f12035's mote | heap for the code | distinct names |
+| --- | --: | --: |
+| joined | 637 KB | 2,572 |
+| with one source name for all the small files that only import | 607 KB | 2,426 |
+| **and with files put together in bundles** (`micro/bundling.py`) | **590 KB** | **2,304** |
+
+The first step got back under the doubling of the table of names. The second saves each file's module, path and table of names.
+Bundles were first cut by folder alone, and the store then loaded too much of `formats` to fit its own test's heap. So files now share a bundle only if the same folders need them.
+With the bundles by folder, a relay's trace ran in 704 KB and not in 688, so about 16 KB are to spare. The price is that a traceback names a bundle's first file.
+
 ## Why it is safe
 `micro/linking.py` goes by names alone. It keeps every method called `parse` if any `parse` is mentioned, so it keeps too much, and needs no knowledge of types.
 The replays run the linked code against traces of the source, so they check the linker too.
