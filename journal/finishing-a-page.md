@@ -3,7 +3,7 @@
 ## The problem
 On harsh ground about one full page in eight failed for too few votes, and nearly all of those lacked only a few hundred frames at one relay.
 
-A probe in the simulator noted each large relay's frames at the close of each page, and listed the links at which a slow page had stopped. In `fair`, `burst`, `flicker` and `snow` at 3,000 motes, 9 of 133 pages failed at cee0b594. The six that were traced each had a relay within three hops of the leader with no frames left.
+A probe in the simulator noted each large relay's frames at the close of each page, and listed the links at which a slow page had stopped. In `fair`, `burst`, `flicker` and `snow` at 3,000 motes, 9 of 133 pages failed at cee0b594. The six that were traced each had a relay with no frames left, five of them within three hops of the leader.
 Often one of its two large children had the whole page, and the other lacked one to five batches. Meanwhile the leader mostly had 300 to 700 frames, and the motes beside the relay had over 1,000.
 
 So frames are scarce only at a few motes, and a page need not go through the tree that gathered it. The rule that follows is that **a subtree that lacks the page takes it from any mote that has it.** It is built twice, since a subtree can be told that its parent is spent, but not that a link above it has broken.
@@ -21,7 +21,7 @@ So frames are scarce only at a few motes, and a page need not go through the tre
 
 ## A relay that is out of frames
 Pages fail too seldom to tune on. So at each close the largest relay or fork was left half of the frames that it expected to need. In every fourth round the leader was left 1.15 frames for each reading instead. The former code was not played under this fault.
-The runs of 1,000 motes have k = 800 and a quorum of 500. They load a relay as 3,000 motes do, and play a page in five seconds.
+The runs of 1,000 motes have k = 800 and a quorum of 500. They load a relay as 3,000 motes do, and play a page in five seconds. Their counts include each run's first page, which had no fault.
 
 | | site | pages that failed |
 | --- | --- | --: |
