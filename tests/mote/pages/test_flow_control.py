@@ -5,10 +5,19 @@ from random import Random
 import pytest
 
 from frostline.formats.cargo import CARGO_BYTES, reading_in, weight_of
-from frostline.formats.hops import CAR_BYTES, DIGEST_BYTES, FIRST_CAR, NO_ROOM, Fragment
+from frostline.formats.hops import (
+    CAR_BYTES,
+    DIGEST_BYTES,
+    FIRST_CAR,
+    FRAGMENT_BYTES,
+    NO_ROOM,
+    Fragment,
+    digest_of,
+)
 from frostline.formats.limits import HOUR_S
 from frostline.formats.marks import HERE
 from frostline.formats.waves import Offer
+from frostline.mote.pages.cars import cars_of
 from frostline.mote.pages.context import HELD_BYTES_MAX
 from frostline.mote.pages.courier import ASLEEP_S, AWAKE_S, Transfer
 from tests.support.mote_host import MoteHost
@@ -173,3 +182,22 @@ def test_a_batch_of_the_page_is_not_copied_for_each_child_however_long_its_offer
     cars = {hop.body[0]: hop.body[2:] for hop in sent if hop.kind is Fragment}
     parts = [cars[FIRST_CAR + at] for at in range(opening[0])]
     assert opening[2 + DIGEST_BYTES :] + b"".join(parts) == head + batch
+
+
+@pytest.mark.parametrize("is_keyed", [False, True], ids=["in a bare train", "from a mote with the key"])
+@pytest.mark.parametrize("seed", range(30))
+def test_a_false_parity_never_passes_for_a_lost_fragment(seed, is_keyed):
+    """A train's frames have no MAC, and are too long for a parity to stand in for them (S100)."""
+    rng, host = Random(seed), joined()
+    courier, layer = host.mote.rounds._courier, host.mote.radio.layer
+    message = rng.randbytes(rng.randrange(2, 40) * CAR_BYTES)
+    cars = list(cars_of(message, 0, CAR_BYTES, 7, -1))
+    opening, lost = digest_of(layer.mesh_key, message) + b"\7", rng.randrange(1, len(cars))
+    stray = b"\0\7" + rng.randbytes(2 + FRAGMENT_BYTES)
+    layer.train = cars[:lost] + [stray] * (not is_keyed) + cars[lost + 1 :]
+    courier.arrivals.add(CHILD, b"\7", [stray] * is_keyed)
+    assert courier._assemble(CHILD, len(cars), opening, True) == (b"", 1 << lost)
+    layer.train = [cars[lost]]
+    assert courier._assemble(CHILD, len(cars), opening, True)[0] == message * (not is_keyed)
+    layer.train = cars
+    assert not is_keyed or courier._assemble(CHILD, len(cars), opening, True) == (message, 0)

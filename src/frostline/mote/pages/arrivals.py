@@ -41,7 +41,7 @@ class Arrival:
         lost = [at for at in range(count) if not self.cars.get(FIRST_CAR + at)]
         if 0 < len(lost) <= len(self.parities):
             recover(self.cars, count, self.parities)
-            return 0
+            return self.missing(count)  # a false parity or fragment may have left some out
         return sum([1 << at for at in lost[len(self.parities) :]])
 
     def unadmitted(self, count: int) -> list[int]:
