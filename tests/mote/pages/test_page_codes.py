@@ -47,7 +47,7 @@ def leader_can_seal(context, roster: list[int], present: list[int], has_failed: 
     sums[MOTES] = sums[ABLE] = len(present)
     members = sum(1 << mote for mote in roster).to_bytes(max(roster) // 8 + 1, "little")
     tally = Tally(marks, members, max(config.deployed, len(roster)), config.quorum, config.holders)
-    wave = SimpleNamespace(turn=2, forecast=SimpleNamespace(is_sparse=0))
+    wave = SimpleNamespace(turn=2, forecast=Forecast(1, len(roster), 0, 0, 0, 0))
     branch = SimpleNamespace(sums=lambda: sums, marks=marks, cargo=[], wave=wave)
     return Closing(context, branch, tally, has_failed).can_seal
 
