@@ -48,6 +48,10 @@ With the first two, the harsh landslide's backlog of 2,503 was down to a few rea
 | **The period grows smoothly as relays afford less,** and old readings always take all | At a neck the same relay is in every tree. Each early round found it dry, lifted readings that could not come down, and sealed nothing: 281 an hour against 364. So a drain starts only if relays afford two thirds of a page, and such a relay keeps half |
 | Any half page that waits starts a drain | Loggers that all read on the hour then had an extra, empty round in each hour. So one page of fresh readings does not count |
 
+### Uploads
+The whole suite showed what the drain had missed. An upload counts as fresh for 75 minutes, and fresh readings may take the spare flash whatever waits beside them. At the hurried pace that was five pages, and in a drain it was fifteen.
+When all of six motes uploaded 930 rows, their flashes filled, and later readings were refused. So after a load over k a drain may use only a quarter of the spare room. Its rounds also no longer count among the eight that show a lasting overload.
+
 ### Wrong guesses
 - **That the partition thrashes the relays.** Both sides hold cheap rounds. It was the first round after the healing that spent their frames.
 - **That the leader's rule of half was the main loss.** It cut a page now and then, but most pages were nearly full. They were too few.

@@ -438,10 +438,11 @@ class Source:
             self._unanswered = 0
             self._save_sent()
 
-    def note_load(self, is_overloaded: bool, is_heavy: bool) -> None:
+    def note_load(self, is_overloaded: bool, is_heavy: bool, is_draining: bool = False) -> None:
         """Record the load of the last round, to tell whether an overload has lasted long.
 
-        A round `is_heavy` if it was offered twice the usual number of new readings.
+        A round `is_heavy` if it was offered twice the usual number of new readings. One that `is_draining` a
+        backlog has had room on flash, and comes so soon that a single upload explains many of them.
         """
         now_s = self._clock.monotonic_s
         if now_s > self._heavy_s + self._config.window_s:
@@ -454,7 +455,7 @@ class Source:
             self._refused, self._refused_since_s = 0, now_s
         self._is_long_overloaded = self._heavy_turns == _HEAVY_TURNS and (is_overloaded or self._is_flooded)
         if is_overloaded or self._rationed_turns:
-            turns = min(self._rationed_turns + is_overloaded, _HEAVY_TURNS)
+            turns = min(self._rationed_turns + (is_overloaded and not is_draining), _HEAVY_TURNS)
             self._rationed_turns = turns if self._store.ages.is_over_k() else 0
         self._is_rationed = is_overloaded and self._rationed_turns == _HEAVY_TURNS
 

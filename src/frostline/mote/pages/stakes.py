@@ -418,8 +418,9 @@ class Stakes:
         stake.is_echoed |= is_echoed
         self._resends.note_missed(stake.turn, terms.missed)
         is_heavy = terms.earning * HOUR_S > 2 * self._mote.config.readings_per_hour * self._mote.period_s
-        self._mote.source.note_load(bool(terms.forecast.can_seal and terms.forecast.is_overloaded), is_heavy)
-        if terms.forecast.can_seal and terms.forecast.is_overloaded:
+        is_overloaded = bool(terms.forecast.can_seal and terms.forecast.is_overloaded)
+        self._mote.source.note_load(is_overloaded, is_heavy, bool(terms.forecast.is_draining))
+        if is_overloaded:
             self._mote.state.overloaded_s = self._mote.state.now_s
         self._note_twins(stake, terms.twins)
         if is_echoed and name == self._last_rank[2]:
