@@ -1,9 +1,12 @@
 """A frame counts against the budget for little more than an hour, unless the clock may have jumped."""
 
+from random import Random
+
 import pytest
 
 from frostline.formats.limits import FRAMES_PER_HOUR, HOUR_S
-from tests.support.csl_field import Field, line
+from frostline.sim.flash import MemoryFlash, deployed
+from tests.support.csl_field import Field, Node, line
 
 
 def spent_at_once() -> Field:
@@ -44,3 +47,25 @@ def test_no_jump_lets_a_busy_mote_send_too_many_frames_in_an_hour(jump_s: int, a
         budget.charge(budget.frames_left())
     assert len(sent_s) > FRAMES_PER_HOUR
     assert all(at_s - sent_s[first] > HOUR_S for first, at_s in enumerate(sent_s[FRAMES_PER_HOUR:]))
+
+
+@pytest.mark.parametrize("has_jumped", [False, True])
+@pytest.mark.parametrize("seed", range(25))
+def test_a_restart_neither_forgets_frames_nor_silences_the_mote(seed: int, has_jumped: bool) -> None:
+    """It restarts just as its first frames have ceased to count, and it has sent others for them (S101)."""
+    rng, flash, minutes = Random(seed), MemoryFlash(deployed()), []
+    node = Node(0, flash, rng, 0)
+    wanted = {10: rng.randrange(30, 400), 25: 2_000, 72: rng.randrange(10, 400), 82: 2_000, 96: 2_000}
+    for minute in range(100):
+        node.state.clock.advance(60 * minute)
+        if minute == 73:
+            if has_jumped:
+                node.budget.watch_clock(may_have_jumped=True)
+                node.budget._save()
+            node = Node(0, flash, rng, 60 * minute)
+        for _ in range(min(wanted.get(minute, 0), node.budget.frames_left())):
+            node.budget.charge()
+            node.budget.reserve()
+            minutes.append(minute)
+    assert max(len([one for one in minutes if at <= one <= at + 60]) for at in wanted) <= FRAMES_PER_HOUR
+    assert minutes.count(96) > 1_000

@@ -300,8 +300,12 @@ class TxBudget:
         self._reserved = self._sent + ahead
         newest = self._slot // _SLOTS_SAVED_AS_ONE
         counts = [0] * (_SLOTS // _SLOTS_SAVED_AS_ONE + 2)
+        # Frames that have ceased to count are left out, since `recall` takes more than an hour's for damage.
+        replaced = min(self._spent - FRAMES_PER_HOUR, self._sent_by(self._slot - _STEADY_SLOTS))
+        left_out = max(self._lapsed, replaced)
         for slot, frames in self._slots:
-            counts[min(newest - slot // _SLOTS_SAVED_AS_ONE, len(counts) - 1)] += frames
+            counts[min(newest - slot // _SLOTS_SAVED_AS_ONE, len(counts) - 1)] += max(frames - left_out, 0)
+            left_out = max(left_out - frames, 0)
         self._store.frames = (ahead, newest) + tuple(counts)
         if succeeds(self._store.save_state):
             self._unsaved_from = None
