@@ -48,11 +48,14 @@ These are 50 rounds, from hour 2.3 to hour 25:
 | the first two changes, with the wait for an answer still 6 s | 383 | 64.3 | 91.4 |
 | the first four, before the mend of the false weather below | 347 | 64.0 | 92.2 |
 
+With all changes, and the other work on the round up to 2ff2167e, 90% had voted at 222 s in the first five of those rounds, and at 255 s in the eight from hour 7.7. That run was stopped after 20 rounds.
+
 **So dense samples cost nothing in all.** A tenth of the motes have a branch of 30 or more, and all the others stop sampling sooner.
 
 ## False weather
 In the last of those runs, 9 rounds of 50 were not quiet, against 3 before. A worn mote now reported after 7 s and went back to standby, and a neighbour that joined later called it in vain.
 After hour 10 up to 8% of the flood's calls went unheard, where it had been 1 to 4%. That is where a leader takes the weather to be bad. So a mote now stays awake until it has exchanged a call with each neighbour, though it has reported.
+The first 20 rounds were then all quiet, but the run was stopped before the hours that had most of the false alarms. So the mend is not shown at full size.
 
 ## What it costs
 **A few motes miss each page.** The leader already closed a page with up to 1% of the motes missing, but now some nearly always are: 2 to 13 at the median, and 63 in the worst of 50 rounds, where it was 159 before. They still store and vote, and their readings go 27 minutes later.
@@ -78,7 +81,7 @@ The twelve harsh weathers kept every promise that was checked on 300 motes, over
 **A wrong guess:** that parents waited for children which had taken another parent. No traced stall was of that kind.
 
 ## What still stands in the way
-The target of 200 s is missed: it takes about 220 to 250 s in a survey's first hours, and about 350 s once motes are worn.
+The target of 200 s is missed: it takes about 220 s in a survey's first hours, and 250 to 350 s once motes are worn.
 
 - **The tolls.** The last mote joins at 55 to 65 s in the first hours, and at 80 to 150 s after the eighth hour, in a tree of 55 to 75 hops where 35 would do. That is the price of the busiest motes' energy.
 - **The way up takes 45 s:** 7 s in which the last leaf stays awake for its neighbours, and then 45 hops of 0.8 s.

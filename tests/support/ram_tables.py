@@ -131,10 +131,10 @@ def _csl_tables() -> dict[str, Table]:
         # Id. The clock's filter: its moment, and three estimates and six covariances in single precision.
         # A stray stamp. Its level, unsteadiness, session and failures. Five moments. Two sequence numbers and
         # the moment of one. The first reply time, and how many are left. In the link's estimator, its best
-        # PRR and shared neighbours. Whether it was in the tree.
+        # PRR and shared neighbours. Whether it was in the tree, and whether its clock was shifted.
         "peers": Table(
             PEERS_MAX,
-            20 + (40 + 9 * 32) + (30 + 22) + (3 + 1 + 9 + 8) + 5 * 30 + (8 + 9 + 30) + (30 + 2) + 14 + 1,
+            20 + (40 + 9 * 32) + (30 + 22) + (3 + 1 + 9 + 8) + 5 * 30 + (8 + 9 + 30) + (30 + 2) + 14 + 2,
             lambda mote: len(_csl(mote).station.peers.table),
         ),
         # Two tables, from which the rest follows; two flags; two deadlines, in seconds; and the channels for

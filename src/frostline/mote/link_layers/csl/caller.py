@@ -418,6 +418,7 @@ class SendCall(Step):
             station.take_report(mote, ack.percent_in)
         peer.heard_at, peer.failures, peer.level, peer.reply_times = called_at, 0, ack.level, []
         station.agree_on(peer, call.meeting, called_at)
+        peer.is_shifted = False
         peer.is_uninvited &= call.invitation is None
         peer.channels.owes_tables &= not call.tables
         queue.note_acknowledged(ack.note)

@@ -37,6 +37,7 @@ class Peer:
         self.level = STANDBY  # as it said then
         self.is_unsteady = False  # likewise
         self.was_in_tree = False  # when it last answered, as the only link across a neck always is
+        self.is_shifted = False  # by a jump of this mote's clock, since it was last heard
         self.session = -1  # of its last beacon
         self.followed_until = -inf  # its series is being followed, so its calling beacons are no news
         self.failures = 0  # series of calls in a row that it has not answered
@@ -95,7 +96,7 @@ class Peers:
             peer = self.table[mote] = Peer(mote, ClockModel(time, offset, self.wander))
         elif not self._take_stamp(peer, time, offset, expects_jump):
             return peer
-        peer.heard_at, peer.failures = time, 0
+        peer.heard_at, peer.failures, peer.is_shifted = time, 0, False
         return peer
 
     def make_room_for(self, sender: int) -> None:
@@ -177,16 +178,17 @@ class Peers:
         for peer in self.table.values():
             if peer is not found and (peer.failures or (is_alone and peer in known)):
                 peer.clock.shift(jump)
+                peer.is_shifted = True
 
     def shared_jump(self, peer: Peer) -> float:
         """How far to assume that this lost neighbour's clock has jumped, in the present series of calls, or
         0.
 
         Clocks may jump together. So if another neighbour's did when this one was lost, every second series
-        assumes the same jump.
+        assumes the same jump, unless its predicted clock has been moved by that already.
         """
         after, before = self._jumped_between
-        is_tried = peer.failures > 0 and peer.failures % 2 == 0
+        is_tried = peer.failures > 0 and peer.failures % 2 == 0 and not peer.is_shifted
         return self._jump if is_tried and peer.heard_at < before and peer.lost_at > after else 0.0
 
     def is_kept(self, mote: int) -> bool:
