@@ -72,9 +72,10 @@ Rough ground, 300 motes, 6 hours, seed 1, one run each. A single failed round mo
 - **Children jammed their parent's cell.** With a back-off of at most 4 turns, and no answers within a burst, a sixth of rank reports got through and no round sealed reliably.
 - **A guard time of 1.4 ms everywhere** lost links for good. At 3,000 motes up to 26 sound links were out of step at once. With 2.2 ms in the standby cell and more keep-alives, at most 3 were seen outside the shorter guard time at once, and they came back.
 - **Keeping the frame budget,** at one frame for each message and receiver. At 3,000 motes relays turned batches away or ran out in the third round. With 0.64 s the mesh then stormed, and sealed 65% of readings in time.
+- **Four neighbours that lost the time together took each other's,** and stayed an island for good. A mote that has scanned now looks for another time after each round with too few motes, until one has enough.
 
 ## What it does not survive
-Rough ground, 200 motes, a unicast slotframe of 0.32 s, one run each. No torture was run on it.
+Rough ground, 200 motes, a unicast slotframe of 0.32 s, one run each, from before the last of those mends. No torture was run on it.
 
 | fault | outcome |
 | --- | --- |

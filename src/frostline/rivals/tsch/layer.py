@@ -51,6 +51,7 @@ _BEACON_SLOTS: Final = 180_000  # between beacons after that, on average
 _KEPT_IN_STEP: Final = 0.2  # a link that completes fewer round trips gets no keep-alives
 _OUT_OF_STEP: Final = ticks(15 * 60)  # with no keep-alive either way
 _SCAN: Final = ticks(60)
+_ROUND_OVER: Final = ticks(5 * 60)  # after its terms, so that a scan spoils no page
 _LINGER: Final = ticks(10)  # for what it still has to pass on
 _OPENING_S: Final = 5 * 60  # until the first round, by when keep-alives have measured the links both ways
 _LATENCY_TURNS: Final = 8  # of the unicast slotframe
@@ -72,6 +73,8 @@ class Tsch(SlotEngine):
         # In ticks
         self._expected: dict[str, tuple[int, int]] = {}  # by reason, the ticks between which calls are
         self._in_step_at = -FOREVER
+        self._is_unsure = False  # it has scanned, and no round has shown since that its time is the mesh's
+        self._rescan_at = 0  # or 0, for never
 
     # What the mote asks of it
 
@@ -109,6 +112,14 @@ class Tsch(SlotEngine):
         self._expected[reason] = self.now + ticks(in_s), self.now + ticks(in_s + for_s) + _LINGER
         self.has_news = True
 
+    def note_connected(self, lacks_motes: bool) -> None:
+        self._is_unsure, self._rescan_at = False, 0
+
+    def note_too_few(self) -> None:
+        """Look for another time, since motes that lost the mesh's together may have taken each other's."""
+        if self._is_unsure and not self._rescan_at:
+            self._rescan_at, self.has_news = self.now + _ROUND_OVER, True
+
     @property
     def _is_opening(self) -> bool:
         """Whether the survey begins now, so that all clocks agree."""
@@ -131,7 +142,9 @@ class Tsch(SlotEngine):
             self._beacon_from = self._rng.randrange(FORMED // _FORMING_BEACONS)
         while True:
             if abs(self.now - self._in_step_at) > _OUT_OF_STEP:
-                yield from self._scan()
+                yield from self._scan(False)
+            elif 0 < self._rescan_at <= self.now:
+                yield from self._scan(True)
             elif abs(self.now - self.drone_heard_at) >= DRONE_DUE:  # it was busy during its standby cell
                 yield from self._hear_the_drone()
             else:
@@ -228,6 +241,7 @@ class Tsch(SlotEngine):
         deadlines = [
             *[tick for span in self._expected.values() for tick in span],
             self._in_step_at + _OUT_OF_STEP + 1,
+            self._rescan_at,
         ]
         if self._is_forming:
             deadlines.append(int(self.clock.instant(FORMED)))
@@ -298,15 +312,23 @@ class Tsch(SlotEngine):
         result = yield Listen(DRONE_CHANNEL, FOREVER, until - self.now, "scanning")
         return result.sender, result.frame, self.instant_of(result.frame)
 
-    def _scan(self) -> Steps:
-        """Listen for anybody's beacon or keep-alive, and take its time. If none comes, keep the old one."""
-        ends = self.now + _SCAN
+    def _scan(self, wants_another: bool) -> Steps:
+        """Listen for anybody's beacon or keep-alive, and take its time. If none comes, keep the old one.
+
+        A mote that `wants_another` time passes over those that are in step with it.
+        """
+        ends, self._is_unsure, self._rescan_at = self.now + _SCAN, True, 0
         while 0 < ends - self.now <= _SCAN:
             sender, frame, instant = yield from self._hear_any(ends)
-            if beacon := open_beacon(self.mesh_key, sender, frame):
+            beacon = open_beacon(self.mesh_key, sender, frame)
+            if beacon and not (wants_another and beacon.slot == round(self.clock.slots_at(instant))):
                 self.clock.set(self.now, beacon.slot, instant)
                 self._neighbours.meet(self._peer(sender).mote)
                 break
+        else:
+            if wants_another:
+                self.drone_heard_at = self.now
+                return
         if self.clock.slots_at(self.now) < 0:  # after a jump back. No beacon can name such a slot
             self.clock.set(self.now, FORMED, self.now)
         self._in_step_at = self.drone_heard_at = self.now
