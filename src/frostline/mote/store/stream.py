@@ -41,6 +41,7 @@ _SPAN = ">IHH4s"  # its block, the offsets of its first and last entries, and th
 SPAN_BYTES = 12
 
 _GAP_BYTES = CHECK_BYTES  # after torn bytes, so that the next entry cannot supply the end of their checksum
+_REGISTER_BYTES = 64  # that are read of an entry at first, since a boot reads hundreds and most are short
 _GAP = b"\xff" * _GAP_BYTES
 _STRUCK = bytes(_GAP_BYTES)  # the end of a write that failed
 _READ_BYTES_MAX = 512
@@ -375,9 +376,14 @@ class Stream:
         self, chip: Chip, address: int, position: int, may_mend: bool, follows_entry: bool = False
     ) -> Entry | None:
         offset = position % BLOCK_BYTES
-        data = chip.read(address + offset, min(ENTRY_BYTES_MAX, BLOCK_BYTES - offset))
+        size = min(ENTRY_BYTES_MAX, BLOCK_BYTES - offset)
+        data = chip.read(address + offset, min(size, _REGISTER_BYTES) if self._kind == REGISTERS else size)
         seed, common = self._seed_of(position), self._common_at(position)
+        if len(data) < size and data[1] + OVERHEAD_BYTES > len(data):
+            data = chip.read(address + offset, size)
         record = entry.unpack(data, seed, common)
+        if not record and len(data) < size:  # its length may be what is damaged
+            data += chip.read(address + offset + len(data), size - len(data))
         if record:
             one = Entry(position, record, False, NOTHING)
         elif found := self._unusual_entry(position, data, may_mend):
