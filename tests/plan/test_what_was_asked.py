@@ -187,12 +187,12 @@ def test_the_drone_is_slow_enough_for_the_densest_part_of_its_route(tmp_path: Pa
     places_m = [(100 * mote, 0) for mote in range(100)]
     places_m += [(10_000 + mote // 20, mote % 20) for mote in range(200)]
     site = table(tmp_path, "id,x,y", [(mote, *place_m) for mote, place_m in enumerate(places_m)])
-    proposal = read_proposal(site, Options(readings_per_hour=800, range_m=140, quorum=180), "ideal")
+    proposal = read_proposal(site, Options(readings_per_hour=600, range_m=140, quorum=180), "ideal")
     (sortie,) = Flights(proposal, Drone()).all[-1].sorties
     hover_s = sum(one.hover_s for one in sortie.stops if math.dist(one.place_m, places_m[-1]) < 135)
     in_reach_s = (2 * 140 + 30) / sortie.speed_m_s + hover_s
     # A window's readings may come from their sources and in shares, at 20,000 bytes a second at best.
-    assert in_reach_s >= 2 * 800 * 48 * (64 + 14) / 20_000 + 200 * 1  # and each mote has a second besides
+    assert in_reach_s >= 2 * 600 * 48 * (64 + 14) / 20_000 + 200 * 1  # and each mote has a second besides
 
 
 def test_a_small_surveys_window_takes_time_to_fetch_too(tmp_path: Path) -> None:
