@@ -61,6 +61,7 @@ So the rule costs two minutes there. A few motes that come back wait for the mes
 | Delete the questions, or ask only a parent that has been deaf | The second was tried. Five motes beside six that they hear, and that cannot hear them, then stored no page for 90 minutes. Size cannot part two large groups, so `callers.py` stays, without its own count of turns |
 | Delete `asked.py` | Not tried. It guards against a relay that extra rounds drain, which no rule about leaders mends |
 | Heirs start the scheduled turn behind an urgent one in any weather | In a leak the urgent round took 11 minutes to close, and the heir started over it after five. They now do so only in weather in which they would replace a dead leader |
+| A small part's rival of a finished turn is always called into that turn | While nothing seals, that gave two parts a shared round whose page was closed, so no reading crossed, and five tests of brief contacts failed. The small part now finishes its own round, and the next turn calls it. Under 0.6.0 it would have led both parts at once, so a contact that ends before the next turn may now carry less |
 | A small round stays silent to every larger backing | A mote that is switched on claims the whole survey, so the few that were already on did not call it in. A first turn is now always answered |
 
 ## A decision that was sent only once
