@@ -18,7 +18,7 @@ A flight no longer orders two values across a restart, so some that 0.6.0 chose 
 ## Several users
 Each user had a record of their own, so a grown file's old rows were passed over with no word though another user had replaced them. Now `sensor submit --site` also gives the daemon a line for each row, of about 100 bytes, which it syncs to `rows.txt` in its folder. Every user's record learns from that list, even while it follows a file. A number that only rises orders the lines of both, so a list that lacks some rows undoes nothing. The user is told if the daemon cannot keep the list, or is of release 0.6.0.
 
-The list first lay beside the site file. That failed for two users who each gave their own copy of that file, since the daemon is the one place that they must share. The move costs two requests and one sync for each row.
+The same lines go in the folder `logger-rows` beside the site file. That list alone failed for two users who each gave their own copy of the file, and the daemon's alone [failed after a restore](t121-a-restored-mote-forgot-rows.md). Both fail only if both things happen. The lists cost two requests and two syncs for each row.
 
 A row that the mote still has is also named if the mote has forgotten its rival, since that may yet come home.
 

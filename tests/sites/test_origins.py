@@ -428,3 +428,15 @@ def test_rows_that_leap_from_the_ground_just_before_a_late_entered_swap_are_no_g
     camp.submit(0, again, "--unit", "C", "--for", "old", "--again", hour=82)
     camp.fly(83)
     assert {hour: row[0] for hour, row in camp.series().items() if row[0] is not None} == before
+
+
+@pytest.mark.parametrize("failed_from", [15, 23])
+def test_a_thermistor_that_failed_before_a_swap_costs_no_value_of_the_others(camp, failed_from):
+    camp.site.write_text(
+        f'{ONE}logger = "old"\nuntil = {iso(24)}\n'
+        f'[[borehole.deployment]]\nmote = 0\ndepths_m = [0, 0.5, 2]\nfrom = {iso(24)}\nlogger = "new"\n'
+    )
+    rows = {hour: "-1.50,-2.50" if hour < failed_from else "-1.50,-6999.00" for hour in range(24)}
+    camp.submit(0, table("0,0.5", rows), "--for", "old", hour=40)
+    camp.fly(41)
+    assert [row[0] for row in camp.series().values()] == [-1.5] * 24

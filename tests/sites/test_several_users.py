@@ -1,11 +1,13 @@
-"""Users who submit files for one mote learn of each other's rows, from a list that its daemon keeps."""
+"""Users who submit files for one mote learn of each other's rows, from two lists."""
 
+import os
 import random
+import stat
 
 import pytest
 
 from frostline.device.sensor import NoDaemon, Sensor
-from frostline.inputs.loggers.shared_rows import Added, SharedRows
+from frostline.inputs.loggers.shared_rows import FOLDER, Added, SharedRows
 from frostline.inputs.loggers.taken import Taken
 from tests.support.sites.camp import ONE, table
 
@@ -95,6 +97,32 @@ def test_a_user_is_told_if_the_list_cannot_be_written_and_the_rows_go_in(camp, g
     assert surface(camp) == {0: -1.5}
 
 
+def test_a_user_who_cannot_write_the_list_is_told_and_the_rows_go_in(camp, give):
+    camp.site.with_name(FOLDER).write_text("a file is in the folder's way")
+    assert "If other users submit" in give(0, {0: -1.5}).stderr
+    assert surface(camp) == {0: -1.5}
+
+
+@pytest.mark.parametrize("mode", [0o700, 0o775])
+def test_the_list_has_the_permissions_of_the_site_files_folder(camp, give, mode):
+    camp.folder.chmod(mode)
+    before = os.umask(0o027)
+    try:
+        give(0, {0: -1.5})
+    finally:
+        os.umask(before)
+    [path] = camp.site.with_name(FOLDER).iterdir()
+    assert [stat.S_IMODE(one.stat().st_mode) for one in (path.parent, path)] == [mode, mode & 0o666]
+
+
+def test_another_users_rows_are_known_after_the_motes_disk_has_been_restored(camp, give):
+    give(0, {0: -1.5})
+    backup = (camp.folder / "rows-0.txt").read_bytes()
+    give(1, {0: -7.5})
+    (camp.folder / "rows-0.txt").write_bytes(backup)
+    assert "are not taken again" in give(0, {0: -1.5, 1: -1.5}).stderr
+
+
 def test_a_row_that_the_daemon_missed_is_listed_once_it_is_back(camp, monkeypatch):
     def be_down(*_):
         raise NoDaemon("down")
@@ -108,7 +136,7 @@ def test_a_row_that_the_daemon_missed_is_listed_once_it_is_back(camp, monkeypatc
 
 def test_a_follower_learns_of_a_mending_while_it_runs_and_past_a_torn_line(camp):
     shared = [SharedRows(Sensor("0"), 1) for _ in range(2)]
-    follower, mender = (Taken(None, one) for one in shared)
+    follower, mender = (Taken(None, [one]) for one in shared)
     follower.slot_of = mender.slot_of = lambda payload: ("slot", payload.decode())
     follower.add(b"spike", "0-1")
     with (camp.folder / "rows-0.txt").open("a") as file:

@@ -103,12 +103,12 @@ def logger_file(
     depths_m: Sequence[float],
     mote: Sequence[Any],
     of_csv: dict[str, Any],
-    shared: "SharedRows | None" = None,
+    shared: Sequence["SharedRows"] = (),
 ) -> "LoggerFile":
     """Build the `LoggerFile` for `path` from the options of `--csv`.
 
     `mote` identifies the mote among all surveys, and ends in its id. `depths_m` are its survey's. `shared`
-    is its list of all users' rows, if others can submit to it too.
+    are its lists of all users' rows, if others can submit to it too.
     """
     from frostline.cli.logger_file import LoggerFile
     from frostline.inputs.loggers.profiles import Told

@@ -106,7 +106,7 @@ def _submit_profiles(
     from frostline.cli.logger_file import Source
     from frostline.cli.logger_follow import Follower
     from frostline.cli.logger_turns import Turns
-    from frostline.inputs.loggers.shared_rows import SharedRows
+    from frostline.inputs.loggers.shared_rows import BesideTheSite, SharedRows
     from frostline.inputs.loggers.taken import record_for
 
     def identity(found: dict[str, Any]) -> tuple[Any, ...]:
@@ -136,7 +136,8 @@ def _submit_profiles(
     mote = identity(found)
     depths_m = found.get("depths_m", ())  # a daemon of 0.2.0 tells none
     with _asking():
-        shared = SharedRows(client, limit_s(timeout_s)) if of_csv["site"] else None
+        keepers = (client, BesideTheSite(of_csv["site"], record_for(*mote))) if of_csv["site"] else ()
+        shared = [SharedRows(one, limit_s(timeout_s)) for one in keepers]
         file = logger_file(path, depths_m, mote, of_csv, shared)
     turns = Turns(record_for(mote[0], kind="turn"), partial(client.submit, will_retry=True, urgent=urgent))
     click.get_current_context().call_on_close(turns.close)

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from frostline.drone.numbered import RIGHT_TO_S
 from frostline.sites.raw import Raw
-from frostline.sites.series import Flag, Series, reach_of, stand
+from frostline.sites.series import Flag, Series, measured, reach_of, stand
 from frostline.sites.stations import UNNAMED, Correction, Station
 from frostline.sites.swaps import may_be_of_the_next_logger
 
@@ -45,7 +45,7 @@ def _of_loggers(station: Station, raw: Raw, flags: NDArray[np.int8], withdraw: s
                 f" {one.logger!r}, its rows from out of the ground may be in the series; {withdraw}, and"
                 " submit both files --again"
             )
-    if count := int(may_be_of_the_next_logger(station, raw, stand(flags)).sum()):
+    if count := int(may_be_of_the_next_logger(station, raw, stand(flags), measured(flags)).sum()):
         yield (
             f"{count:,} records may be from the logger that replaced the one that they name, from its time in"
             " camp, so they are conflicts. If you have yet to submit the new logger's file with --for, do so."

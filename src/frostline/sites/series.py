@@ -62,7 +62,7 @@ def series_of(station: Station, raw: Raw) -> tuple[Series, NDArray[np.int8]]:
     channels = sorted({*station.fields, *moved_to}) if station.kind == "borehole" else list(station.fields)
     judged = _judged(station, raw, channels)
     is_mixed = may_be_of_two_loggers(station, raw, has_a_value(judged.flags))
-    is_mixed |= may_be_of_the_next_logger(station, raw, stand(judged.flags))
+    is_mixed |= may_be_of_the_next_logger(station, raw, stand(judged.flags), measured(judged.flags))
     judged.flags[is_mixed[:, None] & (judged.flags == Flag.good)] = Flag.conflict
     rows = np.flatnonzero(has_a_slot(raw, judged.flags))
     times_s, at_time = np.unique(raw.times_s[rows], return_inverse=True)
@@ -101,6 +101,11 @@ def has_a_slot(raw: Raw, flags: NDArray[np.int8]) -> NDArray[np.bool_]:
     """
     is_suspect = raw.in_doubt | (flags == Flag.withdrawn).any(axis=1)
     return np.asarray((raw.deployments >= 0) & (has_a_value(flags) | ~is_suspect))
+
+
+def measured(flags: NDArray[np.int8]) -> NDArray[np.bool_]:
+    """For each raw value, whether it is a measurement, though perhaps of another logger."""
+    return np.isin(flags, (Flag.good, Flag.conflict))
 
 
 def stand(flags: NDArray[np.int8]) -> NDArray[np.bool_]:

@@ -22,10 +22,13 @@ _LEAP_C = 3  # beyond all that a depth has read, from one row to the next
 Rows = NDArray[np.intp]
 
 
-def may_be_of_the_next_logger(station: Station, raw: Raw, stands: NDArray[np.bool_]) -> NDArray[np.bool_]:
+def may_be_of_the_next_logger(
+    station: Station, raw: Raw, stands: NDArray[np.bool_], is_measured: NDArray[np.bool_]
+) -> NDArray[np.bool_]:
     """For each record, whether there is cause to think it from the logger that replaced the one it names.
 
-    `stands` says which records have not been withdrawn.
+    `stands` says which records have not been withdrawn, and `is_measured` which of their values are neither
+    error codes nor discarded.
     """
     found = np.zeros(len(raw.times_s), bool)
     for mote in station.motes:
@@ -44,7 +47,8 @@ def may_be_of_the_next_logger(station: Station, raw: Raw, stands: NDArray[np.boo
             for first, end in pairwise(ends if len(rows) else ()):
                 found[_in_doubt(raw, old, rows[first:end], rows[:first], of_the_new)] = True
             if station.kind == "borehole":
-                found[_out_of_the_ground(raw, old, rows[raw.deployments[rows] == place], stands)] = True
+                measured = raw._replace(values=np.where(is_measured, raw.values, np.nan))
+                found[_out_of_the_ground(measured, old, rows[raw.deployments[rows] == place], stands)] = True
     return found & (raw.deployments >= 0)
 
 

@@ -13,7 +13,7 @@ import hashlib
 import os
 import time
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -41,7 +41,7 @@ class Taken:
     one for its row's values. Its last word is its *turn*, which orders it among other users' payloads.
     """
 
-    def __init__(self, path: Path | None = None, shared: SharedRows | None = None) -> None:
+    def __init__(self, path: Path | None = None, shared: Sequence[SharedRows] = ()) -> None:
         self._trouble = ""  # why the file may lack some
         self._path, self._shared = path, shared
         self._turns: dict[str, int] = {}  # by digest
@@ -68,14 +68,14 @@ class Taken:
 
     @property
     def trouble(self) -> str:
-        """What to tell the user, if this record or the list of all users' rows may lack some."""
-        return "; ".join(filter(None, [self._trouble, self._shared.trouble if self._shared else ""]))
+        """What to tell the user, if this record or a list of all users' rows may lack some."""
+        return "; ".join(filter(None, [self._trouble, *(one.trouble for one in self._shared)]))
 
     def _note_turn(self, digest: str, turn: int) -> None:
         self._turns[digest], self._newest_turn = turn, max(turn, self._newest_turn)
 
     def _learn_from_others(self) -> None:
-        for one in self._shared.news() if self._shared else ():
+        for one in (one for shared in self._shared for one in shared.news()):
             if one.turn <= self._turns.get(one.digest, 0):
                 continue
             self._note_turn(one.digest, one.turn)
@@ -104,8 +104,8 @@ class Taken:
         self._last[slot] = values, digest
         self._note_turn(digest, turn)
         self._note({digest: (reading, "pending")}, (slot, values, f"{turn:0{TURN_DIGITS}x}"))
-        if self._shared:
-            self._shared.add(Added(digest, reading, slot, values, turn))
+        for shared in self._shared:
+            shared.add(Added(digest, reading, slot, values, turn))
 
     def claim(self, payloads: Iterable[bytes]) -> None:
         """Note that these payloads are of the file being submitted, so they replace none of its rows."""
