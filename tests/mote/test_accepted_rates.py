@@ -95,3 +95,15 @@ def test_a_scenarios_rate_is_judged_on_the_radio_that_will_play_it(tmp_path):
     assert load_scenario(scenario, radio="board").board
     with pytest.raises(UserError, match="2000 or less"):
         load_scenario(scenario)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("record_bytes", [2, 4, 8])
+def test_the_highest_rate_of_very_short_records_seals_in_time(tmp_path, record_bytes):
+    """A page counts each of them as longer than it is, but a batch holds them by their true length."""
+    k = last_that(1, 5_000, lambda k: is_accepted(site(9, 3, k, record_bytes)))
+    survey = {"k": k, "quorum": 3, "holders": 2, "window_hours": 6, "flash_bytes": 8 << 20}
+    run = play_site(
+        tmp_path, grid(9, 1), in_turn(range(9), k, 0, 5), "ideal", record_bytes, hours=5, **survey
+    )
+    assert share_within(90, offered(run, 0, 3.5)) >= 0.99
