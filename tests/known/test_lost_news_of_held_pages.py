@@ -2,47 +2,34 @@
 
 import pytest
 
-from frostline.drone.archive import open_archive
-from frostline.formats.survey import HOUR_S
 from tests.support.known import known_bug, promised
-from tests.support.obeying import WINDOW_HOURS, Operator
+from tests.support.obeying import Operator, puts_the_deadline_off_too_far, run_as_0_6_0
 
 pytestmark = pytest.mark.slow
 
 
-def assert_the_deadline_stays(field, route):
-    facts = field.facts("--trust-clock", route=route)
-    with open_archive(field.path) as archive:
-        are_home = field.erased_s.keys() <= {one.reading for one in archive.readings()}
-    kept_until = min(field.erased_s.values()) / HOUR_S + WINDOW_HOURS + 2
-    with promised():
-        assert are_home or facts["may_hold"] or facts["next_flight"]["due_at"] <= kept_until
-
-
 @known_bug("A130")
-def test_pages_that_added_motes_hold_are_owed(tmp_path, monkeypatch):
+def test_pages_are_owed_by_living_motes_that_a_roll_call_has_missed(tmp_path, monkeypatch):
     field = Operator(tmp_path, monkeypatch, 0)
-    field.provision("--add", 6)
-    field.start(*range(13, 19))
-    field.log(1, 0, 13)
-    field.obey(range(19))
-    field.apart = set(range(12, 19))
-    field.log(2, 0, 13)
-    field.hold_and_erase(13, [0])
-    field.log(4, 0)
-    assert_the_deadline_stays(field, range(12))
+    field.apart = set(range(6))
+    field.facts("--trust-clock", "--roll-call", route=range(6, 13))
+    field.log(2, 0, 12)
+    field.hold_and_erase(0, [12])
+    field.log(4, 12)
+    is_too_far = puts_the_deadline_off_too_far(field, range(6, 13))
+    with promised():
+        assert not is_too_far
 
 
 @known_bug("A132")
-def test_pages_are_owed_after_a_long_split_of_motes_that_tell_no_news(tmp_path, monkeypatch):
-    """The holders keep no news, as those of release 0.6.0 do not."""
+def test_pages_are_owed_after_a_short_split_of_motes_that_tell_no_news(tmp_path, monkeypatch):
+    run_as_0_6_0(monkeypatch, set(range(7)))
     field = Operator(tmp_path, monkeypatch, 0)
-    for mote in range(7):
-        monkeypatch.setattr(field.hosts[mote].mote.state.held_news, "note_stored", lambda: None)
+    field.log(2, 0, 12)
     field.apart = set(range(7))
-    field.log(2, 0)
-    field.hold_and_erase(0, [], 4)
+    field.hold_and_erase(0, [], 1)
     field.apart = {0}
-    field.log(3)
-    field.log(3, 12)
-    assert_the_deadline_stays(field, range(7, 13))
+    field.log(4, 12)
+    is_too_far = puts_the_deadline_off_too_far(field, range(7, 13))
+    with promised():
+        assert not is_too_far

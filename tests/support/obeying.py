@@ -8,6 +8,9 @@ import shutil
 from frostline.device.folder import MoteFolder
 from frostline.drone.archive import open_archive
 from frostline.formats.survey import HOUR_S
+from frostline.formats.visit import TELLS_OF_BOOT
+from frostline.mote.pages.hearsay import Hearsay
+from frostline.mote.view import MoteView
 from tests.support.commands import frostline
 from tests.support.mote_host import MARGIN_S
 from tests.support.statements import Field
@@ -130,3 +133,27 @@ class Operator(Field):
             self.restore_a_backup(backup)
             self.obey(route)
         self.pass_hours(WINDOW_HOURS + 3, loggers, route)
+
+
+def puts_the_deadline_off_too_far(field, route) -> bool:
+    """Fly, and say whether obeying the result would leave erased readings out beyond their window."""
+    facts = field.facts("--trust-clock", route=route)
+    with open_archive(field.path) as archive:
+        are_home = field.erased_s.keys() <= {one.reading for one in archive.readings()}
+    kept_until = min(field.erased_s.values()) / HOUR_S + WINDOW_HOURS + 2
+    return not (are_home or facts["may_hold"] or facts["next_flight"]["due_at"] <= kept_until)
+
+
+def run_as_0_6_0(patch, motes: set[int]) -> None:
+    """For as long as they are in the set, these motes keep no news of held pages and report no boot."""
+    report, may_store = MoteView.freshness, Hearsay.may_store
+
+    def old_report(view, *arguments):
+        told, is_old = report(view, *arguments), view._state.holdings._mote in motes
+        return told._replace(marks=told.marks & ~(TELLS_OF_BOOT * is_old))
+
+    def old_may_store(hearsay, terms):
+        return hearsay._state.holdings._mote in motes or may_store(hearsay, terms)
+
+    patch.setattr(MoteView, "freshness", old_report)
+    patch.setattr(Hearsay, "may_store", old_may_store)

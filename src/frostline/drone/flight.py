@@ -414,7 +414,7 @@ class Flight:
                 self._survey
             )  # too few were told of new ids to show a backup so
         living = self._replied - self.answered - self.other_formats.keys()
-        self.rosters.members.note_called(self.at_s)
+        self.rosters.members.note_called(self._survey, self.at_s)
         self.roll_call = self.rosters.call_roll(self._survey, heard, self._link.now_s(), living)
         if self.rosters.news == news:
             return

@@ -181,6 +181,10 @@ class Haul:
         names = self._archive.names_of_codewords()
         return {_page_of(name) for name in names if name == _key_of(_page_of(name))}
 
+    def unlisted_pages(self) -> set[bytes]:
+        """The pages of which the archive keeps shares, and which no mote has listed in this flight."""
+        return self.pages_with_shares() - self._open.keys()
+
     def undecoded_open_pages(self) -> list[bytes]:
         """The pages that could not seal in their own rounds, and of which some batch is not decoded."""
         return [page.name for page in self._open.values() if page.is_open and page.held & ~page.decoded]

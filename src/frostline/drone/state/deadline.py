@@ -32,7 +32,7 @@ class Debt(NamedTuple):
     found_s: float  # the take-off of the flight that saw the signs
     unmet: list[int]
     pages: list[bytes]  # that are known to be lacking
-    is_quiet: bool = False  # the only sign is that nothing sealed for a time
+    is_quiet: bool = False  # the only sign is that no seal rules a split out
 
 
 class Deadline(Struct):

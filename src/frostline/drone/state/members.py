@@ -71,6 +71,7 @@ class Members(Struct):
     digests: dict[int, bytes] = {}  # by version, of the rosters that were replaced
     added: set[int] = set()  # motes that were added later, and have answered a roll call that stood
     called_s: int = 0  # the take-off of the last flight that called the roll, whether or not that stood
+    called_ids: int = 0  # how many ids the survey had then
     off_until_s: dict[int, int] = {}  # by mote: when the last roster that left it out was closed
     doubted_s: dict[int, int] = {}  # by mote: it vouches for nothing before this time
     retired: set[int] = set()
@@ -215,8 +216,8 @@ class Members(Struct):
     def admit(self, survey: Survey, motes: Iterable[int]) -> None:
         self.added.update(mote for mote in motes if mote >= survey.deployed)
 
-    def note_called(self, take_off_s: float) -> None:
-        self.called_s = date_of(take_off_s)
+    def note_called(self, survey: Survey, take_off_s: float) -> None:
+        self.called_s, self.called_ids = date_of(take_off_s), survey.motes
 
     def move_to(self, survey: Survey, roster: Roster, now_s: float | None) -> None:
         """Make `roster` the standing roster. The roster that it replaces becomes open."""
@@ -356,6 +357,7 @@ class Members(Struct):
             keep_highest(self.retirements, team.retirements)
             keep_highest(self.reinstated, team.reinstated)
             self.called_s = max(self.called_s, team.called_s)
+            self.called_ids = max(self.called_ids, team.called_ids)
             self.retired |= team.retired
             self.added |= team.added
             self.speaking |= team.speaking
