@@ -18,7 +18,7 @@ A quorum must have every sealed page. It need not even know of a held one, since
 The options that were not built were ruled out by the reasoning above.
 
 ## The signs
-A sealed page shows that fewer than a quorum were absent from its round, so no other part could hold a page then. If a part was apart, one of these is true of the motes that the flight met:
+A sealed page shows that fewer than a quorum were absent from its round, so no other part of the roster could hold a page then. With two or more unmet motes from [off the roster](bugs/a130-holders-off-the-roster.md) it shows nothing, and the deadline stays as for the fifth sign. If a part was apart, one of these is true of the motes that the flight met:
 
 1. One of them has the page, or is its source and lists it as erased.
 2. They stored pages of their own that could not seal.
@@ -49,6 +49,8 @@ The first guess was that a seal after a pause showed all to be well, since the s
 - A mote has one more register, of up to five bytes. It writes that twice for each spell without seals, and once for each page that could seal and has the news.
 
 ## What is left
-Motes of release 0.6.0 neither tell the news nor keep it. A flight that meets one takes any pause of over two hours for a sign, as does a flight over a finished run. If only the holders run 0.6.0, their split can go unseen, as in that release.
+Motes of release 0.6.0 neither tell the news nor keep it. So any pause of over two hours is a sign unless every mote is known to have been upgraded before it, and always in a flight over a finished run. A shorter split [can go unseen](bugs/a132-holders-of-an-earlier-release.md), as in that release.
 
-A flight that is killed forgets the signs that it saw, but moves no deadline either.
+Living motes that a roll call missed are [taken for dead](bugs/a130-holders-off-the-roster.md) until a flight meets them.
+
+A flight that is killed forgets the signs that it saw, but moves no deadline either. The next one [owes the pages that it left undecoded](bugs/a131-a-killed-flight-ends-the-news.md).
