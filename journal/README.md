@@ -91,6 +91,14 @@ Of designs that have been replaced:
 - [Rounds that follow the load](rounds-follow-the-load.md)
 - [Urgent readings](urgent-readings.md)
 - [When extra rounds must stop](extra-rounds.md)
+- [The round's coordination, measured at full size](coordination.md)
+- [Who leads: a round that reaches few never displaces one that reaches many](who-leads.md)
+- [No frame in vain](no-frame-in-vain.md)
+- [A page that is nearly stored is finished](finishing-a-page.md)
+- [A backlog drains with rounds that follow each other](draining-a-backlog.md)
+- [The long tail, and a round's length](the-long-tail.md)
+- [One-way, lossy and deaf links](lossy-links.md)
+- [A ledger of frames](ledger-of-frames.md)
 
 Of designs that have been replaced:
 

@@ -110,3 +110,27 @@ A round is followed for only 20 minutes, so snow's last figures are lower bounds
 
 **Why the last were last.** The last report mostly waited for a child's report, and the last share for a neighbour to wake and take a message. In at most one in fourteen of those hops was the sender short of frames. The page closes only with the last report, which comes about twice as late as 90% of them.
 After the partition the mesh sealed 12 pages in four hours, and the mean mote spent a tenth of its budget. So the backlog was held back by the pace of the rounds, and not by the radio.
+
+## The same, after it
+The same commands were run at commit 2ff2167e, which has [all the changes of coordination](coordination.md). The limits differ a little, since other motes led.
+
+| | calm, rough ground | snow, harsh ground | a backlog, rough ground |
+| --- | --: | --: | --: |
+| rounds timed | 8 | 13 | 13 |
+| seconds until 90% have voted, and the limit | **211**, 29 | **458**, 31 | **346**, 37 |
+| the tree's depth, and the fewest hops that would do | 46, 28 | 62, 30 | 64, 36 |
+| minutes to seal a fresh reading: typical, slowest 1% | 19, 31 | 25, 51 | 18, 33 |
+| pages that failed for too few votes | 0 of 9 | 0 of 14 | 0 of 13 |
+| joined the tree: half, 90%, the last | 31, 46, 60 | 83, 125, 222 | 54, 86, 131 |
+| reported | 46, 70, 107 | 103, 150, 304 | 75, 124, 220 |
+| stored its share | 172, 197, 234 | 361, 428, 706 | 285, 329, 375 |
+| voted | 183, 211, 268 | 377, 458, 763 | 294, 346, 423 |
+| heard the outcome | 277, 296, 330 | 675, 801, 1,004 | 452, 468, 508 |
+| the slowest hop of the reports, the page and the outcome | 20, 26, 30 | 164, 197, 185 | 32, 35, 27 |
+| sending, listening, computing, on flash | 0.049%, 0.113%, 0.045%, 0.005% | 0.070%, 0.091%, 0.026%, 0.003% | 0.031%, 0.073%, 0.024%, 0.004% |
+| waiting for the page, the flood, the other votes, all else | 58%, 15%, 13%, 14% | 58%, 17%, 15%, 10% | 61%, 17%, 12%, 10% |
+| frames in a mote's hour: mean, 99th percentile, most | 74, 426, 1,048 | 126, 579, 1,250 | 128, 666, 1,291 |
+
+The calm run times a survey's first hours, which flatter both commits. After the eighth hour, when relays are worn and wait longer, [a run of 25 hours](the-long-tail.md) had 347 s against 502.
+
+**What stands in the way.** A calm round takes 7 times its limit, and the motes still wait for 99.8% of it. The tree is 1.6 to 2 times as deep as it need be, which is the price of sparing worn relays, and a relay cannot send the page while it receives it. In snow the stalled hop is as long as it was, since only quiet rounds were mended. A backlog is bound by the page's size, which is the leader's RAM, and by the round's length.

@@ -531,6 +531,9 @@ One decision stands behind several of these: [what may free room](../what-may-fr
 - [A124: a sortie says that nothing seals, and exits with 0](a124-a-stalled-sortie-exits-with-0.md)
 - [A125: a rehearsed flight turns back at a quorum, and is then told to fly again](a125-a-rehearsed-flight-turns-back.md)
 - [A126: a survey of slow loggers is overdue for as long as flights meet one quorum](a126-slow-loggers-are-overdue.md)
+- [A130: pages that added motes hold are not owed](a130-holders-off-the-roster.md)
+- [A132: a long split goes unseen if its holders run release 0.6.0](a132-holders-of-an-earlier-release.md)
+- [A lost neighbour's clock was corrected twice for one jump](a-clock-jump-corrected-twice.md)
 - [A pause or an outage put off the warning that nothing seals](m60-a-pause-hid-a-stall.md)
 - [M62: a mote went back to a wrong clock with no mark](m62-a-setting-that-no-flash-took.md)
 - [M63: a mote missed or forgot a step of its clock](m63-steps-that-were-missed.md)
@@ -585,13 +588,17 @@ One decision stands behind several of these: [what may free room](../what-may-fr
 - [O36: InfluxDB has a conflict where the site file keeps the last value](o36-influx-ignores-keep-last.md)
 - [O37: a merge forgets that an office's file has lost readings](o37-a-merge-forgets-lost-readings.md)
 - [O38: a file that was cut short stays damaged after a flight](o38-a-cut-file-stays-damaged.md)
+- [S80: several full pages in a row failed on harsh ground](s80-full-pages-fail-in-a-row.md)
 - [S81: an urgent sensor behind a poor link stopped a whole site's seals](s81-an-urgent-sensor-behind-a-poor-link.md)
 - [S82: a load of under twice k used up the window's flash](s82-a-light-overload-used-the-windows-flash.md)
 - [S83: a source refused every reading after a neighbour had been down](s83-readings-that-never-became-held.md)
 - [S84: an urgent sensor on a new mote kept a backlog from sealing](s84-an-urgent-sensor-without-the-held-pages.md)
 - [S85: an upload turned urgent rounds off for a window](s85-an-upload-turned-urgent-rounds-off.md)
 - [S86: rates were accepted that cannot seal](s86-rates-that-cannot-seal.md)
-- [S88: seals are late after a leaky partition, a harsh landslide, harsh snow and a long backlog](s88-late-after-a-leaky-partition.md)
+- [S88: seals were late after a leaky partition and a harsh landslide](s88-late-after-a-leaky-partition.md)
+- [S100: one stray frame in a train stopped a mote](s100-a-stray-frame-in-a-train.md)
+- [S101: a restart miscounted the frames of a mote whose radio sleeps](s101-a-restart-miscounts-the-budget.md)
+- [S110: very short records filled only half a page](s110-short-records-filled-half-a-page.md)
 - [T70: the air's temperature was stored as the ground's, and °F passed for °C](t70-air-and-unstated-units.md)
 - [T75: a period had a mean though it lacked rows, or had not ended](t75-means-of-periods-that-lack-rows.md)
 - [T76: counts of lacking records were wrong](t76-wrong-counts-of-lacking-records.md)
@@ -631,7 +638,9 @@ One decision stands behind several of these: [what may free room](../what-may-fr
 - [T116: a day had a mean though no logger was deployed for part of it](t116-means-between-deployments.md)
 - [T117: an export with --from cut an earlier export's series](t117-exports-of-a-shorter-time.md)
 - [T118 and T115: an edit of the site file that was undone stayed in force](t118-undone-edits.md)
+- [T120: an error code before a logger's swap took the other depths out of the series](t120-an-error-code-looked-like-a-leap.md)
 - [T120: a plan said that an event loses 0 minutes](t120-events-that-bury-no-logger.md)
+- [T121: a restored mote forgot which rows other users had replaced](t121-a-restored-mote-forgot-rows.md)
 - [T121: between flights, the rows lost at a change of mote were in no gap](t121-gaps-at-a-change-of-mote.md)
 - [T122: a logger that worked again stayed stopped](t122-a-logger-that-works-again.md)
 - [T123: a renamed borehole forgets which rows were replaced](t123-keep-last-after-a-rename.md)
