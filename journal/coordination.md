@@ -41,7 +41,7 @@ Each cell below is the median of the two basins, for 0.6.0 and then the new roun
 | flicker | 56 → 46 | 169 → 170 | 90 → 58 | 224 → 208 |
 | partition | 282 → 178 | 160 → 137 | 374 → 210 | 197 → 172 |
 
-On rough ground, `snow` and `fading` cost 5% to 8% more than before. That was not traced.
+On rough ground, `snow` and `fading` cost 4% to 6% more than before. That was not traced.
 
 ## The changes, and what each gains by itself
 Each page has its own runs, on other basins, with the designs that lost.
