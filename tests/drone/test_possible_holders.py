@@ -64,7 +64,7 @@ def test_pages_are_owed_though_a_killed_flight_has_emptied_some_holders(tmp_path
 def test_a_seal_settles_no_long_pause_from_before_all_were_upgraded(
     tmp_path, monkeypatch, old, flies_in_the_pause
 ):
-    """If the others are the old ones, they miss the news, and are upgraded just before the flight."""
+    """If the others are the old ones, they miss the news, and are upgraded one by one before the flight."""
     far, near = range(7), range(7, 13)
     run_as_0_6_0(monkeypatch, motes := set(far if old == "holders" else near))
     field = Operator(tmp_path, monkeypatch, 0)
@@ -76,7 +76,8 @@ def test_a_seal_settles_no_long_pause_from_before_all_were_upgraded(
     field.apart = {0}
     field.log(3)
     field.log(3, 12)
-    motes.difference_update(near)
-    field.restart(*near)
-    field.log(1, 12)
+    for mote in sorted(motes.intersection(near)):
+        motes.remove(mote)
+        field.restart(mote)
+        field.log(0.5, 12)
     assert not puts_the_deadline_off_too_far(field, near)
