@@ -227,7 +227,7 @@ def held_by_waves(mote: Mote) -> int:
         held += one.cargo + one._lifted + [bytes(2 * len(child.wants)) for child in one._children]
         held += [key for child in one._children for key in child.kept]
         held += [*page.batches, *page._early.values(), *page._pieces.values()] if page else []
-    held += [car for one in carrier.arrivals.messages for car in one.cars.values()]
+    held += [car for one in carrier.arrivals.messages for car in (*one.cars.values(), *one.parities)]
     held += [message for _, _, message in carrier._undelivered]
     held += [part for one in carrier.transfers if one.count for part in (one.lead, one.data)]
     return max(mote.rounds.held_bytes(), sum({id(one): len(one) for one in held}.values()))
