@@ -52,6 +52,9 @@ With the first two, the harsh landslide's backlog of 2,503 was down to a few rea
 The whole suite showed what the drain had missed. An upload counts as fresh for 75 minutes, and fresh readings may take the spare flash whatever waits beside them. At the hurried pace that was five pages, and in a drain it was fifteen.
 When all of six motes uploaded 930 rows, their flashes filled, and later readings were refused. So after a load over k a drain may use only a quarter of the spare room. Its rounds also no longer count among the eight that show a lasting overload.
 
+That change uncovered an older fault. Once an upload has used up the spare flash, a few old readings fit each page, and the oldest go first. So ten readings of a mote that had been cut off waited 50 hours behind the upload's rows, unless a round happened to lack those.
+While the flash is so short, a source with under half a page of old readings now sends them first, and with four times the chance. `test_schedules.py` showed it, with a file beside live readings.
+
 ### Wrong guesses
 - **That the partition thrashes the relays.** Both sides hold cheap rounds. It was the first round after the healing that spent their frames.
 - **That the leader's rule of half was the main loss.** It cut a page now and then, but most pages were nearly full. They were too few.

@@ -145,3 +145,15 @@ def test_pages_that_could_not_seal_are_not_taken_for_a_run_of_failures(could_sea
     assert host.mote.rounds._stakes.failures == failures
     tell(host, 1, wave(11, outcomes=[Outcome(wave(10).name, 0, MOTES)]))  # of another part of the mesh
     assert host.mote.rounds._stakes.failures == 1
+
+
+@pytest.mark.parametrize("is_rationed", [False, True])
+def test_a_small_backlog_goes_before_an_older_upload_while_the_flash_is_rationed(monkeypatch, is_rationed):
+    host = MoteHost()
+    host.offer()
+    host.wait(3 * 3_600)
+    store = host.mote.state.store
+    monkeypatch.setattr(store.ages, "is_over_k", lambda: is_rationed)
+    monkeypatch.setattr(store, "spare_bytes", lambda _=0: 3 * store.room.reserve_bytes() // 2)
+    (sent,) = report_of(joined(host)).cargo
+    assert (int.from_bytes(sent[:2]) < OLD_RANK - 24 * 60) == is_rationed

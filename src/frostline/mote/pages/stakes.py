@@ -252,6 +252,8 @@ class Stakes:
         late_s = mote.state.now_s - _LATE_S
         late = [one for one in reversed(old) if forecast.can_seal and one.created > late_s]
         old = [one for one in old if not (late and one.created > late_s)]
+        if forecast.can_seal and 0 < len(old) <= mote.page_readings // 2 and self._is_flash_rationed():
+            late, old = late + old, []  # or an older upload would take all that little room for days
         sums[FRESH] = len(fresh) + len(second) - fetched
         sums[OLD] = len(old) + fetched + LATE_TIMES * len(late)
         if not forecast.can_seal:  # so that the leader knows what would come if it could (waiting.py)
@@ -288,6 +290,11 @@ class Stakes:
         ranked += [(_IS_OLD | _NEWEST_FIRST, one) for one in late]
         ranked += [(_IS_OLD | _OLDEST_FIRST, one) for one in old]
         return ranked[: max(OFFERED_MAX - len(held), _OFFERED_MIN)]
+
+    def _is_flash_rationed(self) -> bool:
+        """Whether a load over k has left so little spare flash that pages take few old readings."""
+        store = self._mote.state.store
+        return store.ages.is_over_k() and store.spare_bytes() < 2 * store.room.reserve_bytes()
 
     def _make_room(self, readings: int, newest: _Stake) -> None:
         """Forget which readings were offered in the oldest rounds, until there is RAM to track so many more
