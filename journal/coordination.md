@@ -15,6 +15,7 @@ The new round is commit 2ff2167e, and release 0.6.0 is a5c088d5. Nothing was tun
 | weathers that keep promise 7 | 48 of 48 | 48 of 48 | 48 |
 | pages of eight batches or more that fail for too few votes, on harsh ground | 11 of 189 (5.8%) | 2 of 73 (2.7%) | under 1% |
 | all pages that do | 14 of 842 (1.7%) | 6 of 806 (0.7%) | |
+| in time over two days of one-way links, loss and deaf hubs (`lopsided`, harsh basin 3201, neither run decoded) | 80.9% | 99.1% | 99% |
 | hours for a partition's backlog: two rough basins, two harsh | 3.2, 3.7; 3.9, 4.9 | 0.9, 0.9; 1.4, 1.4 | 1.5 |
 | seconds until 90% have voted ([the table](where-the-time-goes.md#the-same-after-it)) | 446 | 211 | 200 |
 | readings of 64 bytes an hour, 99% in time | 3,700 for 13.5 hours | 4,700 for 7.5 hours | 6,000 |

@@ -532,6 +532,7 @@ One decision stands behind several of these: [what may free room](../what-may-fr
 - [A125: a rehearsed flight turns back at a quorum, and is then told to fly again](a125-a-rehearsed-flight-turns-back.md)
 - [A126: a survey of slow loggers is overdue for as long as flights meet one quorum](a126-slow-loggers-are-overdue.md)
 - [A130: pages that added motes hold are not owed](a130-holders-off-the-roster.md)
+- [A131: a killed flight ends the holders' news](a131-a-killed-flight-ends-the-news.md)
 - [A132: a long split goes unseen if its holders run release 0.6.0](a132-holders-of-an-earlier-release.md)
 - [A lost neighbour's clock was corrected twice for one jump](a-clock-jump-corrected-twice.md)
 - [A pause or an outage put off the warning that nothing seals](m60-a-pause-hid-a-stall.md)
@@ -599,6 +600,7 @@ One decision stands behind several of these: [what may free room](../what-may-fr
 - [S100: one stray frame in a train stopped a mote](s100-a-stray-frame-in-a-train.md)
 - [S101: a restart miscounted the frames of a mote whose radio sleeps](s101-a-restart-miscounts-the-budget.md)
 - [S110: very short records filled only half a page](s110-short-records-filled-half-a-page.md)
+- [S111: a low quorum escapes the limit for lossy links](s111-a-low-quorum-escapes-the-lossy-limit.md)
 - [T70: the air's temperature was stored as the ground's, and °F passed for °C](t70-air-and-unstated-units.md)
 - [T75: a period had a mean though it lacked rows, or had not ended](t75-means-of-periods-that-lack-rows.md)
 - [T76: counts of lacking records were wrong](t76-wrong-counts-of-lacking-records.md)
