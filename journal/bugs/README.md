@@ -534,6 +534,7 @@ One decision stands behind several of these: [what may free room](../what-may-fr
 - [A130: pages that added motes hold are not owed](a130-holders-off-the-roster.md)
 - [A131: a killed flight ends the holders' news](a131-a-killed-flight-ends-the-news.md)
 - [A132: a long split goes unseen if its holders run release 0.6.0](a132-holders-of-an-earlier-release.md)
+- [A140 to A142: a flight ends the holders' news, and its debt is not kept](a140-a-debt-that-is-not-kept.md)
 - [A lost neighbour's clock was corrected twice for one jump](a-clock-jump-corrected-twice.md)
 - [A pause or an outage put off the warning that nothing seals](m60-a-pause-hid-a-stall.md)
 - [M62: a mote went back to a wrong clock with no mark](m62-a-setting-that-no-flash-took.md)
