@@ -2,7 +2,9 @@
 
 **Found by** an independent test of [the fix for A131](a131-a-killed-flight-ends-the-news.md), on real daemons.
 
-**How it showed.** Eleven of 21 motes were cut off, and one of them erased 920 held readings. A flight emptied three of the eleven, which are too few to decode those pages. The three rejoined, and sealing went on. A flight over the other ten then exited with 0, named no mote, and moved the deadline over twelve hours past the time for which the shares are kept.
+**How it showed.** Eleven of 21 motes were cut off, and one of them erased 920 held readings. A flight emptied three of the eleven, which are too few to decode those pages. The three rejoined, and sealing went on. A flight over the other ten then exited with 0, named no mote, and moved the deadline about ten hours past the time for which the shares are kept.
+
+The test saw no final loss, since at its light load the holders had yet to need the room.
 
 **Cause.** A mote's news ends when a drone has fetched its shares, so from then on only the drone knows of the held pages. `HeldPages` forgets them in three ways.
 
