@@ -44,6 +44,18 @@ Each cell below is the median of the two basins, for 0.6.0 and then the new roun
 
 On rough ground, `snow` and `fading` cost 4% to 6% more than before. That was not traced.
 
+## By turns on an idle machine
+Release 0.6.0 and commit f9f385c6 were each run three times, by turns, with uneven traffic and new basins each time (`benchmarks.turn_times --hours 4` on 3210, 3213 and 3216, and `benchmarks.main_job 3000:800:64:5` on 3210 to 3218). Every sealed reading of the 18 runs of the main job decoded exactly.
+
+| | 0.6.0 | now |
+| --- | --: | --: |
+| seconds until 90% have voted | 394, 421, 388 | 210, 236, 249 |
+| minutes to seal the slowest 1% | 37, 38, 38 | **49**, 33, 34 |
+| the busiest 1%'s radio in hours 2 to 5, mJ an hour: mean of nine basins | 140.1 | **143.4** |
+| the mean mote's | 53.7 | 53.0 |
+
+So basin 3201's 211 s was on the lucky side. The busiest motes spent more on seven of the nine basins. Three hours are too few for the relays to take turns, so that is not the figure of the target, which needs a day or more and has not been measured on this code. [An earlier version](the-long-tail.md) spent 92 mJ against 97 over 25 hours. The 49 minutes were not traced.
+
 ## The changes, and what each gains by itself
 Each page has its own runs, on other basins, with the designs that lost.
 

@@ -6,10 +6,12 @@
 
 The test saw no final loss, since at its light load the holders had yet to need the room.
 
-**Cause.** A mote's news ends when a drone has fetched its shares, so from then on only the drone knows of the held pages. `HeldPages` forgets them in three ways.
+**Cause.** A mote's news ends when a drone has fetched its shares, so from then on only the drone knows of the held pages. `HeldPages` forgot them in three ways.
 
 - **A140:** The drone's clock was a day slow. The flight landed undated, but dated its debt by that clock. The next flight, with a right clock, dropped the debt as over a window old.
 - **A141:** A sortie was killed, and flown again. The flight keeps its number, so it does not count as one that follows a killed flight, and it recalls only the motes of sorties that landed.
 - **A142:** The flight was killed, and its archive was merged with that of a team which flew later. The last flight is then one that landed, so the killed one is not looked at.
 
-**Tests.** `tests/known/test_debts_that_are_not_kept.py`.
+**Fix.** Every flight now owes the recent pages of which the archive has undecoded shares, though no mote that it met lists them. Before, only a flight straight after a killed one did. The cost is that such shares can call for a wider flight.
+
+**Tests.** `tests/drone/test_lasting_debts.py`.

@@ -150,7 +150,7 @@ class Collector:
         self._were_current = {row.mote for row in archive.motes() if row.state == "current"}
         self.plan()
         fetched_s = unfetched_since_s(survey, archive.chain_if_upheld(), {})
-        self._held = HeldPages(survey, archive, self._haul, self._logs, flight, fetched_s, at_s)
+        self._held = HeldPages(survey, archive, self._haul, self._logs, fetched_s, at_s)
 
     def plan(self) -> None:
         """Work out how far back this flight must read the motes' logs.

@@ -5,7 +5,7 @@ their readings, and the other motes keep it only for a window. A quorum decodes 
 need not even know of a held one, which the far side of a partition may have stored. So a flight looks for
 these signs among the motes that it has met, and leaves a `Debt` for the others (journal/held-pages-owed.md):
 
-1. It knows of an unsealed page that it has not decoded, perhaps only from a flight that was killed.
+1. It knows of an unsealed page that it has not decoded, perhaps only from an earlier flight's shares.
 2. Most of its motes could not seal for a time, so the rest may have been apart, with pages of their own.
 3. The numbers of an unmet source's readings have a hole, which the source may have erased.
 4. A round has told one of them that some mote has a page which may be held (mote/pages/hearsay.py).
@@ -37,7 +37,7 @@ _MARGIN_S = 2 * HOUR_S  # for which motes keep a page beyond the window
 
 
 class HeldPages:
-    """The debts of one `flight`, which took off at `at_s`. Earlier flights put the deadline off to a window
+    """The debts of one flight, which took off at `at_s`. Earlier flights put the deadline off to a window
     after `fetched_s`.
 
     `logs` has what the flight has read of each mote, and grows as it flies.
@@ -49,7 +49,6 @@ class HeldPages:
         archive: Archive,
         haul: Haul,
         logs: Mapping[int, MoteLog],
-        flight: int,
         fetched_s: float,
         at_s: float,
     ) -> None:
@@ -58,7 +57,6 @@ class HeldPages:
         self._emptied_s = archive.emptied_s()
         self._window_s = survey.windows.at(at_s)
         self._seen_before = haul.pages_with_shares()
-        self._follows_a_kill = any(one.flight == flight - 1 and not one.finished for one in archive.flights())
         self._visits: dict[tuple[int, bool], list[VisitRow]] = {}
         self._too_few = survey.stripe_quorum  # voters for a page to be held
 
@@ -168,9 +166,8 @@ class HeldPages:
     def _undecoded(self, met: Collection[int], erased: Collection[bytes], since_s: float) -> set[bytes]:
         """The open pages that are lacking, and that may be held. An old name may be a slow clock's."""
         pages = {page for page in erased if _is_after(page, since_s) and not self._haul.is_decoded(page)}
-        # The motes that a killed flight has emptied tell no news, and it has left no debt in its place.
-        left = self._haul.unlisted_pages() if self._follows_a_kill else ()
-        for page in *self._haul.undecoded_open_pages(), *left:
+        # Motes that have been emptied tell no news, and the flight that emptied them may have left no debt.
+        for page in *self._haul.undecoded_open_pages(), *self._haul.unlisted_pages():
             lacking = sum(page not in self._logs[mote].open_pages for mote in met)
             if self._survey.motes - lacking > self._too_few and (
                 _is_after(page, since_s) or page not in self._seen_before

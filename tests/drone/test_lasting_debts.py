@@ -6,7 +6,6 @@ import pytest
 
 from tests.support import obeying
 from tests.support.commands import frostline
-from tests.support.known import known_bug, promised
 from tests.support.obeying import WINDOW_HOURS, Operator, puts_the_deadline_off_too_far
 from tests.support.statements import killed_after_reports
 
@@ -32,27 +31,22 @@ def require_the_debt_after_a_seal(field):
     field.apart = set(FAR).difference(EMPTIED)
     field.log(3)
     field.log(4, NEAR[0])
-    is_too_far = puts_the_deadline_off_too_far(field, NEAR)
-    with promised():
-        assert not is_too_far
+    assert not puts_the_deadline_off_too_far(field, NEAR)
 
 
-@known_bug("A140")
 def test_a_debt_stays_though_a_drone_with_a_slow_clock_found_it(field):
     field.fly(route=EMPTIED, lead_hours=-24)
     require_the_debt_after_a_seal(field)
 
 
-@known_bug("A141")
 def test_pages_are_owed_though_a_killed_sortie_has_emptied_some_holders(field):
     field.fly("--trust-clock", "--sortie", "1/2", route=NEAR[:5])
     with killed_after_reports(EMPTIED):
         field.fly("--trust-clock", "--sortie", "2/2", route=EMPTIED)
-    assert not field.fly("--trust-clock", "--sortie", "2/2", route=NEAR[5:]).exit_code
+    assert "FLY AGAIN" in field.fly("--trust-clock", "--sortie", "2/2", route=NEAR[5:]).stdout
     require_the_debt_after_a_seal(field)
 
 
-@known_bug("A142")
 def test_a_killed_flights_pages_are_owed_after_a_merge_with_a_later_flight(field, tmp_path):
     shutil.copytree(tmp_path / "drone", tmp_path / "backup")
     with killed_after_reports(EMPTIED):
